@@ -11,8 +11,8 @@ subset of each file's partition values, and refuses a file that is stored under 
 first, so a conflict precedes any new file. The error advises leaving the file out. A key that ignores the options was
 rejected: it would not find the files of 0.3.0, nor a file that moved between ignored directories.
 
-**Cost.** 2^k + 4 lookups for a file below k partition directories, each a log command, and k is limited to 10. Two
-first loads that run at the same time with different partition options can still both store a file.
+**Cost.** 2^k + 4 lookups for a file below k partition directories, each a log command, and k is limited to 10. `bug-file-and-topic-identity.md`
+covers concurrent loads.
 
 **Test.** `test_rerun_with_other_partition_options_stores_nothing` in `tests/client/test_commands.py`, which also pins
 the keys of 0.3.0.

@@ -1,5 +1,6 @@
 """`draftmark load`, `draftmark sql` and `draftmark demo`."""
 
+import asyncio
 import gzip
 import json
 import os
@@ -17,6 +18,8 @@ from click.testing import CliRunner
 
 from draftmark.cli.main import main
 from draftmark.client import Client, batching, connect
+from draftmark.cluster.admin import open_admin_context
+from draftmark.cluster.directory import ClusterDirectory
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.s3 import download_objects
 from tests.client.s3_server import serve_s3
@@ -265,7 +268,7 @@ def test_rerun_with_other_partition_options_stores_nothing(run_command, tmp_path
     run_command("sql", f"CREATE TABLE {table_name} (x BIGINT, region TEXT, year BIGINT)")
     write_partitioned_file(tmp_path)
     run_command("load", *PARTITION_OPTIONS[index], table_name, tmp_path)
-    assert keys == [RELEASED_KEYS[index]]
+    assert [key for key in keys if ":choice" not in key] == [RELEASED_KEYS[index]]
     write_partitioned_file(tmp_path, "central")
     for options in (PARTITION_OPTIONS[index - 1], PARTITION_OPTIONS[index - 2]):
         assert "loaded with other options" in run_command("load", *options, table_name, tmp_path, exit_code=1).stderr
@@ -283,17 +286,27 @@ def test_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, 
     assert "version 0.2.0 has loaded" in run_command("load", "load_upgrade", path, exit_code=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The keys of version 0.2.0 include the file's path")
 def test_moved_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, tmp_path):
-    (path := tmp_path / "moved.csv").write_text("x\n1\n")
-    run_command("sql", "CREATE TABLE load_moved_upgrade (x BIGINT)")
-    digest = xxhash.xxh3_128_hexdigest(f"{tmp_path.resolve()}/a.csv\0\0x\n1\n".encode())
+    async def remove_map_tick(table_id):
+        directory = ClusterDirectory(cluster.directory)
+        async with open_admin_context(directory.get_admin_config(directory.read_layout())) as context:
+            record = json.loads((await context.coordinator.read_entry(key := f"routing/{table_id}/0")).value)
+            del record["created_tick"]
+            await context.coordinator.commit_transaction({}, {key: json.dumps(record).encode()})
+
+    name, row = "load_moved_upgrade", {"at": "2027-01-13T01:02:03.5+01:00", "s": "it's\\", "x": "-1", "y": "1e-7"}
+    (path := write_partitioned_file(tmp_path)).write_text(f"at,s,x,y\n{','.join(row.values())}\n")
+    run_command("sql", f"CREATE TABLE {name} (at TIMESTAMPTZ, s TEXT, x BIGINT, y FLOAT8, region TEXT, year BIGINT)")
     with connect(cluster.gateways[0].http_url, cluster.token) as client:
-        client.insert("load_moved_upgrade", {"x": [1]}, f"load-1-{digest}-0")
-    assert "version 0.2.0 has loaded" in run_command("load", "load_moved_upgrade", path, exit_code=1).stderr
+        client.insert(name, pa.Table.from_pylist([row]))
+        asyncio.run(remove_map_tick(client.get_table(name).table_id))
+    assert "version 0.2.0 may have loaded" in run_command("load", name, path, exit_code=1).stderr
+    assert "Loaded 1 rows" in run_command("load", "--load-id", "new", name, path).stdout
+    path.write_text(path.read_text().replace("1e-7", "2e-7"))
+    assert "Loaded 1 rows" in run_command("load", name, path).stdout
+    assert "Loaded 0 rows" in run_command("load", name, path).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Looking up a file's other keys reserves none of them")
 def test_concurrent_loads_with_other_partition_options_store_a_file_once(run_command, cluster, tmp_path, monkeypatch):
     def load_after_lookup(*arguments):
         monkeypatch.undo()
@@ -309,7 +322,6 @@ def test_concurrent_loads_with_other_partition_options_store_a_file_once(run_com
     assert read_value(run_command, "SELECT COUNT(*) FROM load_concurrent_choices", "--mode", "exact") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A NULL partition gives the key of an ignored one")
 def test_file_with_the_contents_of_a_null_partition_is_stored(run_command, tmp_path):
     run_command("sql", "CREATE TABLE load_null_partition (x BIGINT, region TEXT, year BIGINT)")
     for region in ("__HIVE_DEFAULT_PARTITION__", "east"):

@@ -47,7 +47,9 @@ def test_missing_path_and_table_with_a_log_are_refused():
 def read_lanes(name, text):
     file = InputFile(write_file(name, text), Notation(), parse_partitions(Path(name)))
     file.validate_rows(SCHEMA, list)
-    return [lane for rows in file.read_rows(SCHEMA) for lane in rows["lane"].to_pylist()], file.compute_digest()
+    return [lane for rows in file.read_rows(SCHEMA) for lane in rows["lane"].to_pylist()], file.compute_digests()[
+        file.get_added_partitions()
+    ]
 
 
 @pytest.mark.parametrize("text", ["event_time\n2027-01-05\n", '{"event_time": "2027-01-05"}'])

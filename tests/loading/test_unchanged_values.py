@@ -90,6 +90,12 @@ COMMA, EPOCH, MARKER = {"decimal": "comma"}, {"epoch_unit": "ms"}, {"null": "-99
         ("DATE", {"x": [20270113]}, EPOCH, [JANUARY_13]),
         ("DATE", "x\n20270113\n1799834400000\n", EPOCH, "--epoch-unit"),
         ("TIMESTAMP", "x\n20270113\n", EPOCH, "--epoch-unit"),
+        ("DATE", "x\n99991231\n", EPOCH, [datetime(9999, 12, 31)]),
+        ("DATE", {"x": [20270113, 17530101]}, EPOCH, [JANUARY_13, datetime(1753, 1, 1)]),
+        ("TIMESTAMP", "x\n20270113\n99991231\n", EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", {"x": [20270113, 0, 99999999]}, EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", "x\n20270113\n20270114\n20271301\n", EPOCH, "--epoch-unit"),
+        ("TEXT", {"x": [b"K\xf6ln"]}, {"encoding": "cp1252"}, "--encoding"),
         ("DATE", "x\n202701\n", EPOCH, "--epoch-unit"),
         ("TIMESTAMP", "x\n2027011310\n", EPOCH, "--epoch-unit"),
         ("TIMESTAMP", {"x": [202701131030]}, EPOCH, "--epoch-unit"),
@@ -174,3 +180,23 @@ def test_telephone_number_with_spaces_is_text(tmp_path):
 def test_zstd_may_start_with_a_skippable_frame(tmp_path):
     contents = b"\x50\x2a\x4d\x18\x04\0\0\0abcd" + pa.compress(b"id\n1\n", "zstd", asbytes=True)
     assert read_file(tmp_path, contents)[1] == [{"id": 1}]
+
+
+@pytest.mark.parametrize("header", ["CITY,ZIP (US)", "city,zip_us", '\ufeff"city", Zip (US)'])
+def test_repeated_header_in_another_spelling_is_not_stored(load_rows, header):
+    arguments = "(city TEXT, zip_us TEXT)", f"City,Zip (US)\na,b\n{header}\ncity,city\n"
+    with pytest.raises(DraftmarkError, match="row 2 equals the header"):
+        load_rows(*arguments)
+    assert load_rows(*arguments, repeated_headers="skip") == [("a", "b"), ("city", "city")]
+
+
+@pytest.mark.parametrize("option", [None, "skip"])
+def test_repeated_header_in_another_order_is_refused(load_rows, option):
+    arguments = "(origin TEXT, target TEXT)", "origin,target\na,b\nTarget,origin\nb,a\n"
+    with pytest.raises(DraftmarkError, match="row 2 has the header's names in another order"):
+        load_rows(*arguments, repeated_headers=option)
+    assert len(load_rows(*arguments, repeated_headers="keep")) == 3
+
+
+def test_excluded_column_of_a_padded_file_may_have_long_values(load_rows):
+    assert load_rows("(x BIGINT)", f'x, body\n1, "{"a" * 200_000}"\n', excluded_names={"body"}) == [(1,)]

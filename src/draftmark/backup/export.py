@@ -15,6 +15,7 @@ from draftmark.backup.row_ages import split_by_age
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.routing_history import has_unrecorded_files
 from draftmark.node.backup_service import (
     EXPORT_RECORDS,
     EXPORT_ROWS,
@@ -118,7 +119,15 @@ class BackupWriter:
             if row_count != expected_count:
                 message = f'the shards hold {row_count} rows of table "{schema.name}", expected {expected_count}'
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
-        return [TableBackup(each, files[each.table_id], state.streams.get(each.table_id, {})) for each in state.schemas]
+        return [
+            TableBackup(
+                schema,
+                files[schema.table_id],
+                state.streams.get(schema.table_id, {}),
+                await has_unrecorded_files(self._context.coordinator, schema),
+            )
+            for schema in state.schemas
+        ]
 
     async def _export_shard(self, planner: "_FilePlanner", shard_id: int) -> list[_Export]:
         exports: list[_Export] = []

@@ -23,6 +23,7 @@ class TableBackup(msgspec.Struct, frozen=True):
     schema: TableSchema
     files: dict[str, int]  # The row count of each.
     streams: dict[str, StreamPosition]
+    has_unrecorded_files: bool = False
 
 
 class BackupIndex(msgspec.Struct, frozen=True):

@@ -212,6 +212,7 @@ def _plan_creation(table: TableBackup, tick: int, mask_change: int, catalog: Cat
         return {} if schema.origin.tick == tick else {get_table_key(schema.name): encode_record(updated)}
     key_mask = source.key_mask ^ mask_change
     origin = TableOrigin(source.table_id, tick, source.key_namespace, key_mask, str(mask_change), digest)
+    origin = replace(origin, has_unrecorded_files=table.has_unrecorded_files)
     name = RESTORING_NAME_PREFIX + table_id
     schema = replace(source, name=name, table_id=table_id, origin=origin)
     schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0)

@@ -20,9 +20,10 @@ from draftmark.cli.load_inputs import (
     name_file_in_errors,
     open_files,
     print_notice,
+    quote_identifier,
     validate_files,
 )
-from draftmark.cli.load_keys import derive_file_key, find_started_files
+from draftmark.cli.load_keys import derive_file_key, find_started_files, reserve_partitions
 from draftmark.client import Client
 from draftmark.client.answer import Answer
 from draftmark.client.batching import is_wide_table
@@ -163,17 +164,13 @@ def _find_table(client: Client, table_name: str, may_be_absent: bool) -> TableSc
         return None
 
 
-def _quote_identifier(name: str) -> str:
-    return '"' + name.replace('"', '""') + '"'
-
-
 def _format_create_table(schema: TableSchema, is_local: bool) -> str:
-    columns = ",\n".join(f"  {_quote_identifier(column.name)} {column.type_name}" for column in schema.columns)
+    columns = ",\n".join(f"  {quote_identifier(column.name)} {column.type_name}" for column in schema.columns)
     # Inferred column names hold only letters, digits and underscores.
     options = {"time_column": schema.time_column, "group_columns": ",".join(schema.group_columns)}
     options["placement"] = "arrival" if is_local else None
     clause = ", ".join(f"{name} = '{value}'" for name, value in options.items() if value)
-    return f"CREATE TABLE {_quote_identifier(schema.name)} (\n{columns}\n)" + (f" WITH ({clause})" if clause else "")
+    return f"CREATE TABLE {quote_identifier(schema.name)} (\n{columns}\n)" + (f" WITH ({clause})" if clause else "")
 
 
 def _create_table(client: Client, schema: TableSchema) -> TableSchema:
@@ -205,6 +202,8 @@ def _store_files(
     for file in sorted(files, key=lambda file: file.name not in started_names):
         repeated_row_count = 0
         with name_file_in_errors(file.name):
+            if file.name not in started_names:
+                reserve_partitions(client, schema, file, load_id)
             for result in _insert_file(client, schema, file, load_id, parallelism):
                 progress.advance(task, result.row_count)
                 repeated_row_count += result.row_count if result.watermark <= earlier_watermark else 0
@@ -238,7 +237,7 @@ def _read_watermark(client: Client, schema: TableSchema) -> Answer:
     run_query = partial(client.query, mode="model", timeout_ms=_QUERY_TIMEOUT_MS)
     if not client.is_local_load:
         try:
-            return run_query(f"SELECT COUNT(*) FROM {_quote_identifier(schema.name)}")
+            return run_query(f"SELECT COUNT(*) FROM {quote_identifier(schema.name)}")
         except DraftmarkError as error:
             if error.code is not ErrorCode.FORBIDDEN:  # The user may have only INSERT.
                 raise

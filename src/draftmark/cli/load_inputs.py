@@ -17,7 +17,7 @@ from rich.progress import Progress
 from draftmark.cli.terminal import escape_unprintable
 from draftmark.client.batching import RowFingerprint
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.decoding.files import InputFile
+from draftmark.ingest.decoding.files import InputFile, PartitionValues
 from draftmark.ingest.decoding.inference import SchemaInference
 from draftmark.ingest.decoding.limits import InvalidCellError
 from draftmark.ingest.decoding.notation import Notation
@@ -39,10 +39,14 @@ class ValidatedFile:
     name: str
     file: InputFile
     row_count: int
-    digest: bytes
-    possible_digests: list[bytes]
+    partition_values: PartitionValues  # Those that this load adds to the rows.
+    digests: dict[PartitionValues, bytes]  # For every choice of them.
     fingerprint: str
     file_version: tuple[int, int]
+
+    @property
+    def digest(self) -> bytes:
+        return self.digests[self.partition_values]
 
     def read_rows(self, schema: TableSchema) -> Iterator[pa.Table]:
         for rows in self.file.read_rows(schema):
@@ -54,6 +58,10 @@ class ValidatedFile:
         if _get_file_version(self.file.path) != self.file_version:
             message = "the file changed after it was validated; some of its rows may be stored"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+
+
+def quote_identifier(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
 
 
 def print_notice(text: str) -> None:
@@ -178,7 +186,7 @@ def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Pr
         except InvalidCellError as error:
             advice = "" if schema.table_id else "; if the inferred type is wrong, pass --column-type NAME=TYPE"
             raise DraftmarkError(error.code, f"{error}{advice}") from None
-        digests = file.compute_digest(), file.compute_possible_digests()
+        digests = file.get_added_partitions(), file.compute_digests()
     progress.remove_task(task)
     return ValidatedFile(name, file, fingerprint.row_count, *digests, fingerprint.compute_hex_digest(), file_version)
 

@@ -5,11 +5,17 @@ import os
 import xxhash
 
 from draftmark.cli.load_inputs import ValidatedFile, name_file_in_errors
+from draftmark.cli.load_overlap import refuse_stored_rows
 from draftmark.client import Client
 from draftmark.client.connection import DEFAULT_PARALLELISM
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.decoding.files import PartitionValues
+from draftmark.ingest.decoding.names import spell_name
+from draftmark.ingest.decoding.paths import parse_partitions
+from draftmark.ingest.keys import FINGERPRINT_SEPARATOR, PERMANENT_KEY_PREFIX
 from draftmark.schema import TableSchema
+
+_OTHER_CHOICE_CAUSE = "its contents are stored with another choice of the NAME=VALUE directories as columns"
 
 
 def derive_file_key(digest: bytes, load_id: str) -> str:
@@ -20,21 +26,68 @@ def find_started_files(client: Client, schema: TableSchema, files: list[Validate
     """Return the names of the files that an earlier load has begun. Refuse a file that one stored under another key."""
     own_keys = {derive_file_key(file.digest, load_id): file.name for file in files}
     other_keys = {
-        file.name: {derive_file_key(digest, load_id) for digest in file.possible_digests}.difference(own_keys)
+        file.name: {derive_file_key(digest, load_id): choice for choice, digest in file.digests.items()}
         for file in files
     }
     numbered_keys = {file.name: _derive_numbered_keys(file, load_id) for file in files}
     used_keys = client.find_used_keys(schema, list(set(own_keys).union(*other_keys.values(), *numbered_keys.values())))
     started_names = {name for key, name in own_keys.items() if key in used_keys}
-    for name in (file.name for file in files if file.name not in started_names):
-        with name_file_in_errors(name):
-            if other_keys[name] & used_keys:
-                message = "its contents are stored with another choice of the NAME=VALUE directories as columns"
-                raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, message)
-            if numbered_keys[name] & used_keys:
+    may_be_unrecorded = not load_id and client.has_unrecorded_files(schema)
+    for file in (file for file in files if file.name not in started_names):
+        with name_file_in_errors(file.name):
+            for key, choice in other_keys[file.name].items():
+                if key in used_keys and key not in own_keys:
+                    _require_null_partition(client, schema, file, choice, load_id)
+            if numbered_keys[file.name] & used_keys:
                 message = "version 0.2.0 has loaded the file, and its load cannot be resumed; leave the file out"
                 raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
+            if may_be_unrecorded:
+                try:
+                    refuse_stored_rows(client, schema, file)
+                except DraftmarkError:  # The rows may be those of a concurrent load of the file.
+                    if not client.find_used_keys(schema, [derive_file_key(file.digest, load_id)]):
+                        raise
     return started_names
+
+
+def reserve_partitions(client: Client, schema: TableSchema, file: ValidatedFile, load_id: str) -> None:
+    """Record the file's partition values in empty batches, before any row. A concurrent other choice conflicts.
+
+    Two choices exclude each other if the paths of both loads have their union. So each load reserves every superset of
+    its choice that its path has, in one order. A file without partitions reserves nothing.
+    """
+
+    def store_empty_batch(idempotency_key: str) -> None:
+        list(client.insert_parts(schema, [], idempotency_key, parallelism=1))
+
+    for choice in sorted(file.digests, key=lambda choice: (len(choice), sorted(choice))):
+        if choice and choice >= file.partition_values:
+            key = derive_file_key(file.digests[choice], load_id)
+            try:
+                store_empty_batch(f"{key}:choice{FINGERPRINT_SEPARATOR}{file.digest.hex()}")
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
+                    raise
+                raise DraftmarkError(error.code, _OTHER_CHOICE_CAUSE) from None
+    for name, value in parse_partitions(file.file.path).items():
+        if value is None:
+            store_empty_batch(_derive_null_key(file.digest, spell_name(name), load_id))
+
+
+def _derive_null_key(digest: bytes, partition_name: str, load_id: str) -> str:
+    """Its record tells a NULL partition value from an ignored directory, which give a file the same digest."""
+    return f"{derive_file_key(digest, load_id)}:null:{xxhash.xxh3_64_hexdigest(partition_name.encode())}"
+
+
+def _require_null_partition(
+    client: Client, schema: TableSchema, file: ValidatedFile, stored_choice: PartitionValues, load_id: str
+) -> None:
+    """The stored file is another one if its path had NULL for a directory that has a value in the path of `file`."""
+    other_names = [name for name, _ in max(file.digests, key=len) - stored_choice]
+    null_keys = [_derive_null_key(file.digests[stored_choice], name, load_id) for name in other_names]
+    if not client.find_used_keys(schema, null_keys):
+        advice = " (if 0.3.0 loaded them from a NULL partition, name that file in the command too)"
+        raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, _OTHER_CHOICE_CAUSE + advice * bool(other_names))
 
 
 def _derive_numbered_keys(file: ValidatedFile, load_id: str) -> set[str]:

@@ -221,6 +221,10 @@ class Client:
         with ThreadPoolExecutor(_LOOKUP_PARALLELISM, "lookup") as executor:
             return set().union(*executor.map(look_up_keys, range(0, len(idempotency_keys), MAX_LOOKUP_KEY_COUNT)))
 
+    def has_unrecorded_files(self, schema: TableSchema) -> bool:
+        """Return whether the table may hold files that were loaded without a permanent key."""
+        return msgspec.json.decode(self._call_table("GET", schema, "/keys"))["has_unrecorded_files"]
+
     def _call_table(self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None) -> bytes:
         path = f"/v1/tables/{quote(schema.name, safe='')}{suffix}?table_id={quote(schema.table_id)}"
         return self._transport.send_request(

@@ -127,6 +127,10 @@ class Gateway(Protocol):
         """Return the keys under which a batch was stored or begun."""
         ...
 
+    async def has_unrecorded_files(self, schema: TableSchema) -> bool:
+        """Return whether the table may hold files that were loaded without a permanent key."""
+        ...
+
     async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:
         """Apply `change` if the stream is at `change.expected`, and return the stream's position."""
         ...

@@ -59,6 +59,7 @@ from draftmark.gateway.warmup import warm_up_models
 from draftmark.heap import trim_heap_periodically
 from draftmark.ingest.admission import BACKLOG_LIMIT, BUSY_BACKLOG_LIMIT
 from draftmark.ingest.insert_result import InsertResult
+from draftmark.ingest.routing_history import has_unrecorded_files
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.ingest.writer import BatchWriter
 from draftmark.query_budget import QueryBudget
@@ -279,6 +280,9 @@ class GatewayService:
 
     async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
         return await self._writer.find_used_keys(schema, idempotency_keys)
+
+    async def has_unrecorded_files(self, schema: TableSchema) -> bool:
+        return await has_unrecorded_files(self._context.coordinator, schema)
 
     async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:
         return await self._streams.exchange_position(schema.table_id, name, change)

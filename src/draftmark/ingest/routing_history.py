@@ -17,6 +17,7 @@ from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import ROUTING_PREFIX
 from draftmark.ingest.hashing import SLOT_COUNT
 from draftmark.ingest.routing import RoutingMap
+from draftmark.schema import TableSchema
 from draftmark.storage.shard_state import BATCH_RETENTION_US, HOUR_US
 
 REUSABLE_VERSION_COUNT = 16  # A gateway selects one of the newest versions,
@@ -69,6 +70,16 @@ class RetiredMaps(msgspec.Struct, frozen=True):
 
 def get_retired_key(table_id: str) -> str:
     return f"{ROUTING_PREFIX}{table_id}/retired"
+
+
+async def has_unrecorded_files(coordinator: Coordinator, schema: TableSchema) -> bool:
+    """Return whether the table may have rows of version 0.2.0, whose maps have no tick and whose file keys expired."""
+    if schema.truncated_tick:
+        return False
+    if schema.origin:
+        return schema.origin.has_unrecorded_files
+    entry = await coordinator.read_entry(f"{ROUTING_PREFIX}{schema.table_id}/0")
+    return entry is not None and "created_tick" not in decode_record(entry.value, dict[str, object])
 
 
 def retire_lost_maps(values: Mapping[str, bytes], table_id: str, shard_ids: tuple[int, ...]) -> RetiredMaps:
@@ -174,8 +185,10 @@ class RoutingHistory:
         if not versions:
             return
         expected = {self._retired_key: self._retired_revision}
+        kept_versions = set() if self._created_ticks.get(0) else {0}  # See `has_unrecorded_files`.
         retired = await asyncio.to_thread(self._retired.add_maps, [self.maps[key] for key in versions], self.newest_map)
         used_versions = await fetch_used_versions() if fetch_used_versions else set()
+        used_versions |= kept_versions
         writes = dict.fromkeys(f"{self._prefix}{version}" for version in versions if version not in used_versions)
         await self._coordinator.commit_transaction(expected, {**writes, self._retired_key: encode_record(retired)})
 

@@ -15,7 +15,7 @@ import pyarrow.csv
 from draftmark.ingest.decoding.blocks import NumberedRows, StreamOpener, TextKind, create_text_field
 from draftmark.ingest.decoding.header import SAMPLE_BYTES, Header, find_header
 from draftmark.ingest.decoding.limits import check_slow_step, make_input_error, quote_value
-from draftmark.ingest.decoding.names import are_names_alike, find_excluded_names
+from draftmark.ingest.decoding.names import are_names_alike, find_excluded_names, spell_name
 from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.ingest.decoding.quoting import UNQUOTED_DELIMITERS, refuse_ambiguous_quotes, scan_quotes
 from draftmark.ingest.decoding.values import try_cast
@@ -23,6 +23,10 @@ from draftmark.schema import TableSchema
 
 BLOCK_BYTES = 8 << 20
 _STRICT_BLOCK_CELL_COUNT = 1 << 18
+_WORD_SEPARATOR = r"[-_ ./()\[\]]+"
+_NAME_PADDING = r'[\s\x{feff}"_.()\[\]]*'
+
+csv.field_size_limit(BLOCK_BYTES)  # The limit on a line. An excluded column can have values above the default.
 
 
 def read_delimited(open_stream: StreamOpener, schema: TableSchema | None, notation: Notation) -> Iterator[NumberedRows]:
@@ -240,19 +244,37 @@ def _find_blank_rows(
 def _find_repeated_headers(
     block: pa.Table, header: Header, row_numbers: np.ndarray, notation: Notation
 ) -> np.ndarray | None:
-    """Concatenated files repeat their header, and their byte order mark."""
+    """Concatenated files repeat their header, possibly with a byte order mark, or in another spelling or order."""
     if notation.repeated_headers == "keep":
         return None
+    patterns = {index: _build_name_pattern(name) for index, name in enumerate(header.names) if name}
+
+    def match_values(index: int, pattern: str) -> np.ndarray:
+        matches = pc.match_substring_regex(block[index], f"^(?i:{_NAME_PADDING}(?:{pattern}){_NAME_PADDING})$")
+        return matches.fill_null(False).to_numpy()
+
     is_header = np.ones(block.num_rows, bool)
-    for name, values in zip(header.names, block.columns, strict=True):
-        if name:
-            spellings = pa.array([name, f"\ufeff{name}", f'\ufeff"{name}"'])
-            is_header &= pc.is_in(pc.ascii_trim_whitespace(values), spellings).to_numpy()
+    for index in patterns:
+        is_header &= match_values(index, "|".join(patterns.values()))
         if not is_header.any():
             return None
-    if notation.repeated_headers is None:
+    for index, pattern in patterns.items():
+        for row_index in np.flatnonzero(is_header & ~match_values(index, pattern)):
+            if len({spell_name(block[key][row_index].as_py()) for key in patterns}) == len(patterns):
+                raise make_input_error(
+                    f"row {row_numbers[row_index]} has the header's names in another order; if it is a header, split "
+                    f"the input there, and if it is data, {describe_option('repeated-headers', 'keep')}"
+                )
+            is_header[row_index] = False
+    if notation.repeated_headers is None and is_header.any():
         raise make_input_error(
             f"row {row_numbers[is_header.argmax()]} equals the header, so it may be a header or data; "
             f"{describe_option('repeated-headers', 'skip|keep')}"
         )
     return is_header
+
+
+def _build_name_pattern(name: str) -> str:
+    """Return an RE2 pattern for `name`, and for its words with any separators between them."""
+    words = [word for word in re.split(_WORD_SEPARATOR, name) if word] or [name]
+    return f"{re.escape(name)}|{_WORD_SEPARATOR.join(map(re.escape, words))}"

@@ -21,6 +21,8 @@ from draftmark.ingest.decoding.paths import detect_compression, parse_partitions
 from draftmark.ingest.decoding.sequence import Result, convert_blocks
 from draftmark.schema import TableSchema
 
+PartitionValues = frozenset[tuple[str, str]]  # Spelled names with their values. NULL is omitted.
+
 _MAX_PARTITION_COUNT = 10
 _UNSUPPORTED_SIGNATURES = {
     b"PK\x03\x04": "a ZIP archive or an Excel workbook",
@@ -37,7 +39,7 @@ class InputFile:
         self.path = path
         self.notation = notation
         self._partitions = dict(partitions or {})
-        self._added_partitions: dict[str, str | None] = {}  # Those that the file itself lacks.
+        self._added_partitions: dict[str, str] = {}  # Those that the file itself lacks.
         with path.open("rb") as file:
             signature = file.read(8)
         self._compression = detect_compression(path)
@@ -47,6 +49,8 @@ class InputFile:
         suffixes = [suffix.lower() for suffix in path.suffixes[-2 if self._compression else -1 :]]
         if signature.startswith(b"PAR1"):
             self.format_name = "Parquet"
+            if notation.encoding not in ("utf-8", "utf-8-sig"):
+                raise make_input_error(f"--encoding {notation.encoding} does not apply to Parquet; load it without")
         else:
             description = f"{notation.encoding} text" + (f" in {self._compression}" if self._compression else "")
             with translate_read_errors(description), self._open_stream() as stream:
@@ -119,23 +123,22 @@ class InputFile:
         for rows, row_numbers in self.read_blocks(schema):
             yield convert_table(schema, rows, self.notation, row_numbers)
 
-    def compute_digest(self) -> bytes:
-        """Hash the decompressed contents and the values that directory names add to them, after `validate_rows`."""
-        return self._hash_contents([self._added_partitions])[0]
+    def get_added_partitions(self) -> PartitionValues:
+        """Return the values that directory names add to the rows, after `validate_rows`."""
+        return frozenset(self._added_partitions.items())
 
-    def compute_possible_digests(self) -> list[bytes]:
-        """Return the digests that the file has under any choice of the directory names that count as columns."""
+    def compute_digests(self) -> dict[PartitionValues, bytes]:
+        """Hash the decompressed contents with each choice of the directory names that count as columns."""
         values = [(spell_name(name), value) for name, value in parse_partitions(self.path).items() if value is not None]
         if len(values) > _MAX_PARTITION_COUNT:
             raise make_input_error(f"the file is below more than {_MAX_PARTITION_COUNT} NAME=VALUE directories")
-        return self._hash_contents(
-            [dict(item) for size in range(len(values) + 1) for item in combinations(values, size)]
-        )
-
-    def _hash_contents(self, partition_sets: list[dict[str, str | None]]) -> list[bytes]:
-        digests = [xxhash.xxh3_128(msgspec.json.encode(item, order="sorted")) for item in partition_sets]
+        digests = {
+            frozenset(choice): xxhash.xxh3_128(msgspec.json.encode(dict(choice), order="sorted"))
+            for size in range(len(values) + 1)
+            for choice in combinations(values, size)
+        }
         with pa.input_stream(str(self.path), compression=self._compression) as stream:
             while block := stream.read(1 << 20):
-                for digest in digests:
+                for digest in digests.values():
                     digest.update(block)
-        return [digest.digest() for digest in digests]
+        return {choice: digest.digest() for choice, digest in digests.items()}

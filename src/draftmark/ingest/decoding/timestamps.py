@@ -54,8 +54,10 @@ _PATTERNS = [
 ]
 _MAX_TIMESTAMP_LENGTH = 80
 _EPOCH_PATTERN = r"^-?\d+(\.\d+)?([eE][-+]?\d+)?$"
-_COMPACT_DATE_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])(\.0+)?$"
-_COMPACT_TIME_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-3])([0-5]\d){0,2})?)?(\.0+)?$"
+_COMPACT_MONTH = r"((1[789]|2\d)\d\d|9999)(0[1-9]|1[0-2])"  # With the years of sentinels such as 17530101 and 99991231.
+_COMPACT_DATE_PATTERN = rf"^{_COMPACT_MONTH}(0[1-9]|[12]\d|3[01])(\.0+)?$"
+_COMPACT_TIME_PATTERN = rf"^{_COMPACT_MONTH}((0[1-9]|[12]\d|3[01])(([01]\d|2[0-3])([0-5]\d){{0,2}})?)?(\.0+)?$"
+_SENTINEL_PATTERN = r"^(0+|9+|-1)(\.0+)?$"  # These occur among both kinds of numbers.
 _COMPACT_CAUSE = "may be a date without separators or, by --epoch-unit, a Unix time; write it as ISO 8601"
 _EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
 
@@ -153,13 +155,16 @@ def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa
         is_compact = pc.match_substring_regex(values, _COMPACT_DATE_PATTERN)
         are_all_compact = is_compact.true_count == is_epoch.true_count
         if is_date and are_all_compact:
-            values = pc.if_else(is_compact, pc.utf8_slice_codeunits(values, 0, 8), values)
+            dates = pc.replace_substring_regex(values, r"^(\d{4})(\d\d)(\d\d).*", r"\1-\2-\3")
+            values = pc.if_else(is_compact, dates, values)
             is_epoch = pc.and_not(is_epoch, is_compact)
         elif is_date:
             refuse_values(values, is_compact, _COMPACT_CAUSE)
         numbers = pc.if_else(is_epoch, values, None)
-        is_compact = pc.match_substring_regex(numbers, _COMPACT_TIME_PATTERN)
-        if not is_compact.false_count and _has_compact_length(numbers, notation.epoch_unit):
+        times = pc.if_else(pc.match_substring_regex(numbers, _SENTINEL_PATTERN), None, numbers)
+        is_compact = pc.match_substring_regex(times, _COMPACT_TIME_PATTERN)
+        is_majority = is_compact.true_count > is_compact.false_count
+        if is_majority and _has_compact_length(times.filter(is_compact), notation.epoch_unit):
             refuse_values(values, is_compact, _COMPACT_CAUSE)
         epochs = _convert_epochs(numbers, notation.epoch_unit)
         values = pc.if_else(is_epoch, None, values)

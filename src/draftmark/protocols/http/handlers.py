@@ -119,6 +119,10 @@ class Handlers:
         with self._ingest_bytes.reserve(_MIN_BATCH_CHARGE_BYTES, request[USER_KEY].name):
             return create_json_response(await self._gateway.find_used_keys(schema, _decode_body(_keys_decoder, chunks)))
 
+    async def describe_keys(self, request: web.Request) -> web.Response:
+        schema = await self._get_schema(request, "INSERT")
+        return create_json_response({"has_unrecorded_files": await self._gateway.has_unrecorded_files(schema)})
+
     async def _get_schema(self, request: web.Request, privilege: Privilege | None) -> TableSchema:
         schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY], privilege)
         if request.query.get("table_id", schema.table_id) != schema.table_id:

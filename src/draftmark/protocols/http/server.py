@@ -54,6 +54,7 @@ class HttpServer:
                 web.post("/v1/query", self._handlers.execute_query),
                 web.post("/v1/tables/{table}/rows", self._handlers.insert_rows),
                 web.post("/v1/tables/{table}/keys", self._handlers.find_used_keys),
+                web.get("/v1/tables/{table}/keys", self._handlers.describe_keys),
                 web.post("/v1/tables/{table}/streams/{name}", self._handlers.exchange_position),
                 web.get("/v1/tables", self._handlers.list_tables),
                 web.get("/v1/tables/{table}", self._handlers.get_table),
