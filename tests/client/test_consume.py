@@ -438,7 +438,7 @@ def test_exclusion_that_matches_no_field_is_reported(caplog):
     with pytest.raises(DraftmarkError, match='no record has a field "EMAIL"'):
         decode_value("EMAIL")
     assert decode_value("email", "EMAIL") == decode_value("Email", "_id") == [{"id": 1, "email": None}]
-    assert 'no field "_id"' in caplog.text
+    assert 'no record so far has a field "_id"' in caplog.text
 
 
 def test_exclusion_in_another_case_stores_nothing(client, table):
