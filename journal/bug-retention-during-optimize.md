@@ -13,7 +13,3 @@ plan is made again.
 
 **Test.** `test_retention_that_is_set_during_optimize_keeps_old_and_new_rows_apart` in
 `tests/views/test_retention_limits.py`.
-
-**Still open.** While a shard lags, no later rows expire on any shard, because a table has one retained tick. A fix
-needs one for each lagging shard, also in answers. It has not been attempted;
-`test_rows_of_other_shards_expire_while_one_lags` shows it.

@@ -2,11 +2,13 @@
 
 import asyncio
 import time
+import uuid
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.controller import table_updater, training
+from draftmark.controller import deltas, table_updater, training
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import QueryRequest
@@ -70,11 +72,61 @@ def test_retention_that_is_set_during_optimize_keeps_old_and_new_rows_apart(tmp_
     run_scenario(tmp_path, scenario, node_count=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one retained tick applies to all shards")
 def test_rows_of_other_shards_expire_while_one_lags():
     cuts = [Cut(tick, {0: 10}) for tick in (20, 30, 1000)]
     table = TableView((ModelRecord(RowRange(cuts[0], cuts[1], 5), ModelKind.DELTA, None),))
     assert table.drop_models(900, cuts[2]).models == ()
+
+
+@pytest.mark.parametrize("does_shard_return_first", [False, True])
+def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, does_shard_return_first):
+    async def scenario(cluster):
+        async def insert_rows(lanes):
+            rows = pa.table([pa.array(lanes).dictionary_encode(), [1.0] * len(lanes)], schema=schema.to_arrow())
+            key = uuid.uuid4().hex
+            await wait_until(lambda: gateway.insert_rows(schema, rows, key, user))
+
+        async def check_row_count(row_count, status):
+            async def has_expected_view():
+                view = await cluster.acquire_view(await cluster.views.read_acknowledged_tick())
+                return (view.status, view.count_rows(schema)) == (status, row_count)
+
+            await wait_until(has_expected_view)
+            for mode in ("model", "exact"):
+                answer = await gateway.execute_statement(QueryRequest("SELECT COUNT(*) FROM events", mode), user)
+                assert (answer.status, answer.table.column(0)[0].as_py()) == (status, row_count)
+
+        async def close_reachable_shard(collector, shard_id, *arguments):
+            return None if shard_id in cut_shard_ids else await close_shard(collector, shard_id, *arguments)
+
+        cut_shard_ids, close_shard = set(), deltas.DeltaCollector._close_shard
+        monkeypatch.setattr(deltas.DeltaCollector, "_close_shard", close_reachable_shard)
+        schema, lanes = await cluster.create_table(retention_us=30 * HOUR_US), [str(index) for index in range(600)]
+        gateway = GatewayService((await cluster.start_gateway("host-b"))[0], SharedReads())
+        async with gateway.serve():
+            user = await gateway.authenticate_token("")
+            await insert_rows(lanes)
+            await check_row_count(600, "complete")
+            cut_shard_ids.add(0)
+            await insert_rows(lanes)
+            view = await cluster.acquire_view(await cluster.views.read_acknowledged_tick())
+            visible_row_count = view.count_rows(schema) - 600
+            assert 0 < visible_row_count < 600
+            await advance_clocks(cluster, monkeypatch, 24)
+            await check_row_count(600 + visible_row_count, "partial")
+            await insert_rows(lanes * 3)
+            if does_shard_return_first:
+                cut_shard_ids.clear()
+                await check_row_count(3000, "complete")
+            await advance_clocks(cluster, monkeypatch, 12)
+            if not does_shard_return_first:
+                await check_row_count(3 * visible_row_count, "partial")
+                cut_shard_ids.clear()
+            await check_row_count(1800, "complete")
+            await gateway.execute_statement(QueryRequest("OPTIMIZE TABLE events"), user)
+            await check_row_count(1800, "complete")
+
+    run_scenario(tmp_path, scenario)
 
 
 @pytest.mark.parametrize("is_retention_shortened", [False, True])

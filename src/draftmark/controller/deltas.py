@@ -11,9 +11,10 @@ from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
 from draftmark.controller.view import Cut, Manifest, ModelKind, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
+from draftmark.ingest.messages import CLOSE_TICK, WRITE, CloseTickRequest, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
+from draftmark.storage.commands import CloseTick, DropRows, encode_entry
 from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -52,7 +53,7 @@ class DeltaCollector:
     ) -> tuple[Cut, list[dict[str, DeltaJob]]]:
         """Return how far each shard is now covered, and each scheduler's jobs for the new rows, by table id."""
         lag_deadline_s = time.monotonic() + LAG_TIMEOUT_S
-        row_counts = await self.close_tick(start, tick, shard_ids)
+        row_counts = await self.close_tick(start, tick, shard_ids, manifest.tables.items())
         if any(row_counts.values()):
             await self._context.topology.refresh()  # The rows may have columns, or tables, that the cache lacks.
         while True:
@@ -74,14 +75,16 @@ class DeltaCollector:
                 if result is None:
                     del row_counts[shard_id]
 
-    async def close_tick(self, start: Cut, tick: int, shard_ids: Collection[int]) -> RowCounts:
-        """Return the row counts since `start` of the shards that closed `tick` in time."""
+    async def close_tick(
+        self, start: Cut, tick: int, shard_ids: Collection[int], tables: Collection[tuple[str, TableView]] = ()
+    ) -> RowCounts:
+        """Return the counts of the retained rows since `start` of the shards that closed `tick` in time."""
         calls = {}
         for shard_id in shard_ids:
             if shard_id not in start.lagging_ticks:
                 calls[shard_id] = self._close_shard(shard_id, tick, start.tick, LAG_TIMEOUT_S)
             elif self._probe_shard(shard_id, tick):
-                calls[shard_id] = self._close_shard(shard_id, tick, start.get_tick(shard_id), _RETURN_TIMEOUT_S)
+                calls[shard_id] = self._close_returning_shard(shard_id, tick, start.get_tick(shard_id), tables)
         results = await gather_or_cancel(calls.values())
         return {shard_id: counts for shard_id, counts in zip(calls, results, strict=True) if counts is not None}
 
@@ -113,6 +116,19 @@ class DeltaCollector:
         if shard_id not in self._probes:
             self._probes[shard_id] = asyncio.create_task(self._close_shard(shard_id, tick, tick, LAG_TIMEOUT_S))
         return False
+
+    async def _close_returning_shard(
+        self, shard_id: int, tick: int, after_tick: int, tables: Collection[tuple[str, TableView]]
+    ) -> dict[str, int] | None:
+        """First drop the rows that expired while the shard lagged, so that no delta counts them."""
+        if drops := [DropRows(key, table.retained_tick) for key, table in tables if table.retained_tick > after_tick]:
+            request = WriteRequest(shard_id, memoryview(encode_entry([CloseTick(tick), *drops])))
+            try:
+                await self._shard_client.call_primary(shard_id, WRITE, request, _RETURN_TIMEOUT_S)
+            except DraftmarkError as error:
+                logger.warning("shard %d did not drop its expired rows: %s", shard_id, error)
+                return None
+        return await self._close_shard(shard_id, tick, after_tick, _RETURN_TIMEOUT_S)
 
     async def _close_shard(self, shard_id: int, tick: int, after_tick: int, timeout_s: float) -> dict[str, int] | None:
         request = CloseTickRequest(shard_id, tick, after_tick)

@@ -135,14 +135,21 @@ async def recount_rows(
     shard_ids: Collection[int],
 ) -> dict[str, TableView]:
     """Give each model without a file the row count that the shards now have, and drop those without rows."""
-    ranges = [(key, model.rows) for key, table in tables.items() for model in table.models if model.file is None]
+    # A recovered shard may again have the rows that expired while it lagged.
+    ranges = [
+        (key, model.rows.trim_start(table.retained_tick))
+        for key, table in tables.items()
+        for model in table.models
+        if model.file is None
+    ]
     model_schemas = {key: table.get_model_schema(schemas[key]) for key, table in tables.items()}
-    row_counts = iter(await count_rows(context, model_schemas, ranges, shard_ids))
+    row_counts = await count_rows(context, model_schemas, ranges, shard_ids)
+    counted = (RowRange(rows.start, rows.end, count) for (_, rows), count in zip(ranges, row_counts, strict=True))
 
     def update_model(model: ModelRecord) -> ModelRecord:
         if model.file is not None:
             return model
-        return msgspec.structs.replace(model, rows=RowRange(model.rows.start, model.rows.end, next(row_counts)))
+        return msgspec.structs.replace(model, rows=next(counted))
 
     return {
         table_id: msgspec.structs.replace(

@@ -1,4 +1,4 @@
-"""Finds the models that deletions or a shorter retention make obsolete, and the rows of their replacements."""
+"""Finds the models that deletions or retention make obsolete, and the rows of their replacements."""
 
 import itertools
 import math
@@ -24,9 +24,12 @@ class RowChange:
     replacements: list[tuple[RowRange, list[RowRange]]]  # The rows of each obsolete model, and their new ranges.
     split_ticks: list[int]
     max_span_us: float
+    retained_tick: int = 0  # If positive, the change also drops the rows through it.
 
     def is_outdated(self, table: TableView) -> bool:
-        """Return whether a job from before the retention has since built a window that must be split."""
+        """Return whether a job has since built a window that must be split, or the rows to drop have expired."""
+        if self.retained_tick:
+            return all(model.rows.end.tick != self.retained_tick for model in table.models)
         planned = [rows for rows, _ in self.replacements]
         return any(
             rows.end.tick - rows.start.tick > self.max_span_us and len(_split_range(rows, self.split_ticks)) > 1
@@ -40,6 +43,9 @@ class RowChange:
             ranges = self._replace_range(model.rows)
             rebuilt = [ModelRecord(rows, model.kind, None) for rows in ranges if rows.row_count]
             models += [model] if ranges == [model.rows] else rebuilt
+        if tick := self.retained_tick:
+            models = [replace(each, rows=each.rows.trim_start(tick)) for each in models if each.rows.end.tick > tick]
+            table = replace(table, retained_tick=tick)
         return replace(table, models=tuple(models), deletions=self.deletions, retention_us=self.retention_us)
 
     def _replace_range(self, rows: RowRange) -> list[RowRange]:
@@ -83,6 +89,16 @@ async def plan_row_change(
     counted = [(rows, [replace(part, row_count=next(row_counts)) for part in parts]) for rows, parts in splits]
     replacements = [(rows, parts) for rows, parts in counted if parts != [rows]]
     return RowChange(deletions, schema.retention_us, replacements, split_ticks, max_span_us)
+
+
+async def plan_expiry(context: ProcessContext, schema: TableSchema, table: TableView, tick: int) -> RowChange:
+    """Return the change that drops the rows through `tick`, also those that a lagging shard added to later models."""
+    obsolete = [model.rows for model in table.models if model.rows.start.min_tick < tick < model.rows.end.tick]
+    schemas = {schema.table_id: table.get_model_schema(schema)}
+    ranges = [(schema.table_id, rows.trim_start(tick)) for rows in obsolete]
+    row_counts = await count_rows(context, schemas, ranges, list(context.topology.shards))
+    replacements = [(rows, [replace(rows, row_count=count)]) for rows, count in zip(obsolete, row_counts, strict=True)]
+    return RowChange(table.deletions, table.retention_us, replacements, [], math.inf, tick)
 
 
 def _split_range(rows: RowRange, ticks: list[int]) -> list[RowRange]:

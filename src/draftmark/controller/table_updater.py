@@ -16,7 +16,7 @@ from draftmark.controller.clock import ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit, estimate_key_counts
-from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_row_change
+from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.controller.view import Cut, Manifest, ModelRecord, TableView
@@ -159,14 +159,15 @@ class TableUpdater:
             # The retention has become longer again, and no answer has omitted these rows yet.
             self._cancel_successor_jobs(schema.table_id)
             table = replace(table, successor=None)
+        # A returning shard counts its rows once for both versions, so their retained ticks must not pass it.
         successor = table.successor and self._successors.advance_view(
-            schema, table.successor, successor_job, cut, cut.tick
+            schema, table.successor, successor_job, cut, cut.min_tick
         )
         # Rows expire from the successor first, or they would return with it.
         max_expiry_tick = successor.retained_tick if successor else cut.tick
         table = self._served.advance_view(schema, replace(table, successor=None), served_job, cut, max_expiry_tick)
         newest = successor or table
-        revised = self._revise_group_columns(schema, self._apply_row_change(schema, newest))
+        revised = self._revise_group_columns(schema, self._apply_row_change(schema, newest, cut))
         if revised is not newest:
             self._cancel_successor_jobs(schema.table_id)
             successor = self._create_successor(table, revised)
@@ -176,12 +177,13 @@ class TableUpdater:
         self._start_row_change(schema, table, cut)
         return table
 
-    def _apply_row_change(self, schema: TableSchema, table: TableView) -> TableView:
+    def _apply_row_change(self, schema: TableSchema, table: TableView, cut: Cut) -> TableView:
         task = self._row_changes.get(schema.table_id)
         if task is None and schema.retention_us != table.retention_us and not has_shorter_retention(schema, table):
             return replace(table, retention_us=schema.retention_us)
         if task and task.done() and (change := self._row_changes.pop(schema.table_id).result()):
-            return table if change.is_outdated(table) else change.apply_to(table)
+            is_early = change.retained_tick > max(self._served.compute_expiry_tick(schema, cut), 0)
+            return table if is_early or change.is_outdated(table) else change.apply_to(table)
         return table
 
     def _revise_group_columns(self, schema: TableSchema, table: TableView) -> TableView:
@@ -203,7 +205,7 @@ class TableUpdater:
 
     def _create_successor(self, table: TableView, revised: TableView) -> TableView | None:
         """Return None if `revised` has the definition of `table` again."""
-        fields = ("group_columns", "coarsening", "deletions", "retention_us")
+        fields = ("group_columns", "coarsening", "deletions", "retention_us", "retained_tick")
         if all(getattr(table, name) == getattr(revised, name) for name in fields):
             return None
         return replace(revised, upcoming_models=(), jobs=(), is_behind=False, training_error=None)
@@ -226,14 +228,22 @@ class TableUpdater:
         newest = table.successor or table
         is_needed = schema.deletion_count > newest.deletions.count or has_shorter_retention(schema, newest)
         is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
-        if is_needed and not is_blocked:
-            self._row_changes[schema.table_id] = asyncio.create_task(self._plan_row_change(schema, newest, cut.tick))
+        is_changing = is_needed or table.successor
+        overdue_tick = 0 if is_changing else table.find_overdue_tick(self._served.compute_expiry_tick(schema, cut))
+        if (is_needed or overdue_tick) and not is_blocked:
+            planning = self._plan_row_change(schema, newest, cut.tick, overdue_tick)
+            self._row_changes[schema.table_id] = asyncio.create_task(planning)
 
-    async def _plan_row_change(self, schema: TableSchema, table: TableView, tick: int) -> RowChange | None:
+    async def _plan_row_change(
+        self, schema: TableSchema, table: TableView, tick: int, overdue_tick: int
+    ) -> RowChange | None:
         try:
-            change = await plan_row_change(
-                self._context, self._shard_client, schema, table, tick, self._clock.record, self._expedite_tick
-            )
+            if overdue_tick:
+                change = await plan_expiry(self._context, schema, table, overdue_tick)
+            else:
+                change = await plan_row_change(
+                    self._context, self._shard_client, schema, table, tick, self._clock.record, self._expedite_tick
+                )
         except Exception as error:
             logger.warning("changing the rows of table %s will be retried: %s", schema.name, error)
             if not (isinstance(error, DraftmarkError) and error.retryable):

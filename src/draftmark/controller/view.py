@@ -36,6 +36,9 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     def min_tick(self) -> int:
         return min(self.lagging_ticks.values(), default=self.tick)
 
+    def advance_lagging_ticks(self, min_tick: int) -> "Cut":
+        return Cut(self.tick, {shard_id: max(tick, min_tick) for shard_id, tick in self.lagging_ticks.items()})
+
 
 class RowRange(msgspec.Struct, frozen=True, array_like=True):
     """The `row_count` rows of one table that are after `start` and not after `end`."""
@@ -46,6 +49,10 @@ class RowRange(msgspec.Struct, frozen=True, array_like=True):
 
     def spans_shard(self, shard_id: int) -> bool:
         return self.start.get_tick(shard_id) < self.end.get_tick(shard_id)
+
+    def trim_start(self, tick: int) -> "RowRange":
+        """Return the range without its rows through `tick`, which only lagging shards have. `row_count` stays."""
+        return RowRange(self.start.advance_lagging_ticks(tick), self.end.advance_lagging_ticks(tick), self.row_count)
 
     def contains_range(self, other: "RowRange") -> bool:
         return self.start.tick <= other.start.tick and other.end.tick <= self.end.tick
@@ -196,14 +203,19 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def drop_models(self, expiry_tick: int, cut: Cut) -> "TableView":
         """Drop the most models that together hold exactly the rows through some tick not after `expiry_tick`."""
-        next_start = cut
+        next_start_tick = cut.tick
         for index in reversed(range(len(self.models))):
             rows = self.models[index].rows
             # A shard that lagged at `rows.end` may have earlier rows in a later model.
-            if rows.end.tick <= min(expiry_tick, max(rows.end.min_tick, next_start.min_tick)):
+            if rows.end.tick <= min(expiry_tick, max(rows.end.min_tick, next_start_tick)):
                 return msgspec.structs.replace(self, models=self.models[index + 1 :], retained_tick=rows.end.tick)
-            next_start = rows.start
+            returned_ticks = [tick for key, tick in rows.start.lagging_ticks.items() if rows.spans_shard(key)]
+            next_start_tick = min([next_start_tick, *returned_ticks])
         return self
+
+    def find_overdue_tick(self, expiry_tick: int) -> int:
+        """Return the end of the last expired model that `drop_models` had to keep, or 0."""
+        return max((model.rows.end.tick for model in self.models if model.rows.end.tick <= expiry_tick), default=0)
 
     def record_expiry(self, previous: "TableView", tick: int) -> "TableView":
         """Return this view, which replaces `previous` at `tick`, with the expiries through `tick`."""

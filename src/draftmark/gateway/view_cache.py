@@ -65,6 +65,7 @@ class ViewCache:
         self._models = ModelCache(context, self._handle_table_load)
         self._floor = FloorReader(context.coordinator, self._observe_entry, shared_read or SharedRead())
         self._freshness = FreshnessTracker()
+        self.issued_tick = 0  # As of the last read.
         self._link = ControllerLink(context, self._create_report, self._handle_response)
         self._published: tuple[ViewRecord, int] | None = None  # The newest record seen, and its revision.
         self._staged: FileReference | None = None
@@ -160,6 +161,7 @@ class ViewCache:
         entry = await self._context.coordinator.read_entry(TICK_KEY)
         issued_tick = decode_record(entry.value, int) if entry else 0
         self._freshness.record_read(issued_tick, sent_at)
+        self.issued_tick = max(self.issued_tick, issued_tick)
         return issued_tick + 1
 
     def notify_write(self, tick: int) -> None:

@@ -46,7 +46,10 @@ class _PendingChunk:
 
 
 class Dispatcher:
-    def __init__(self, shard_client: ShardClient, count_batches: Callable[[], int]) -> None:
+    def __init__(
+        self, shard_client: ShardClient, count_batches: Callable[[], int], get_issued_tick: Callable[[], int]
+    ) -> None:
+        self._get_issued_tick = get_issued_tick
         self._shard_client = shard_client
         self._count_batches = count_batches
         self._outboxes: dict[int, ShardOutbox] = {}
@@ -76,7 +79,7 @@ class Dispatcher:
     def get_outbox(self, shard_id: int) -> ShardOutbox:
         """Commands queued directly in an outbox go with the shard's next message, or in a background flush."""
         if shard_id not in self._outboxes:
-            self._outboxes[shard_id] = ShardOutbox(shard_id, self._shard_client, self._window)
+            self._outboxes[shard_id] = ShardOutbox(shard_id, self._shard_client, self._window, self._get_issued_tick)
         return self._outboxes[shard_id]
 
     def list_unwritable_shards(self) -> set[int]:

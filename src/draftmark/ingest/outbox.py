@@ -11,7 +11,7 @@ from typing import NamedTuple
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
-from draftmark.storage.commands import AppendRows, Command, Result, decode_results, encode_entry
+from draftmark.storage.commands import AppendRows, CloseTick, Command, Result, decode_results, encode_entry
 
 COMMAND_TIMEOUT_S = 20.0
 CALL_TIMEOUT_S = 10.0
@@ -79,8 +79,15 @@ class ShardOutbox:
     The queues are bounded by that timeout and by the writer's admission of batches.
     """
 
-    def __init__(self, shard_id: int, shard_client: ShardClient, window: EntryWindow) -> None:
+    def __init__(
+        self,
+        shard_id: int,
+        shard_client: ShardClient,
+        window: EntryWindow,
+        get_issued_tick: Callable[[], int] = lambda: 0,
+    ) -> None:
         self.shard_id = shard_id
+        self._get_issued_tick = get_issued_tick
         self._shard_client = shard_client
         self._window = window
         self._small_queue: deque[_QueuedCommand] = deque()
@@ -141,6 +148,9 @@ class ShardOutbox:
             if not items and self._row_queue and self._unanswered_since_s is None:
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
+            if items and items[-1].size_bytes and (tick := self._get_issued_tick()):
+                # A shard that has missed ticks would give new rows an old stamp, which may already have expired.
+                items.insert(0, _QueuedCommand(CloseTick(tick), None, 0.0))
             sent_at_s = time.monotonic()
             self._unanswered_since_s = self._unanswered_since_s or sent_at_s
             commands = [item.renew_leases() if item.renew_leases else item.command for item in items]

@@ -97,12 +97,16 @@ class _Batch:
 
 class BatchWriter:
     def __init__(
-        self, context: ProcessContext, shard_client: ShardClient, get_published_tick: Callable[[], int]
+        self,
+        context: ProcessContext,
+        shard_client: ShardClient,
+        get_published_tick: Callable[[], int],
+        get_issued_tick: Callable[[], int] = lambda: 0,
     ) -> None:
         self._context = context
         self._get_published_tick = get_published_tick
         self._admission = IngestAdmission()
-        self._dispatcher = Dispatcher(shard_client, lambda: self._admission.batch_count)
+        self._dispatcher = Dispatcher(shard_client, lambda: self._admission.batch_count, get_issued_tick)
         self._shards = ShardDirectory(context.topology, context.config.host_id, self._dispatcher.list_unwritable_shards)
         self._routing_maps: dict[str, RoutingMaps] = {}
         self._tasks: set[asyncio.Task[tuple[int, int]]] = set()

@@ -1,0 +1,26 @@
+# Rows outlived their retention while a shard lagged
+
+**Found by** the documentation's list of limits (known bug 1.21).
+
+**Symptom.** From the moment at which a shard lost its quorum, no later row of any shard expired. They left one retention
+period after its return.
+
+**Cause.** An answer covers exactly the rows after one `retained_since`. A lagging shard can still add earlier rows, so that
+tick never passed it, nor the model that held those rows after its return.
+
+**Fix.** Three parts keep one retained tick per table:
+
+- The tick may pass a lagging shard. On its return, the shard drops the expired rows before it counts its delta.
+- If it returns first, its old rows are in a recent model. When the models before that one expire, a successor retrains it without
+  them (`plan_expiry`).
+- A gateway sends the last issued tick with its rows, and the shard closes it first. Without this, rows that reach a returning shard
+  before the controller does get a stamp that has already expired: the test lost them.
+
+**Rejected.** A retained tick for each shard would need a new field in every answer.
+
+**Cost.** One small command in each log entry with rows, and one retrained window after an outage that spans the end of a
+window. A table with a successor still waits for the shard, because both versions share its row counts. Rows that 0.3.0
+stamped in the moment of a shard's return can expire early by the length of that outage.
+
+**Test.** `test_rows_from_around_a_shard_outage_expire_on_time` and `test_rows_of_other_shards_expire_while_one_lags` in
+`tests/views/test_retention_limits.py`.
