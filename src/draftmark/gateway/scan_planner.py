@@ -139,11 +139,11 @@ class ScanPlanner:
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
                 shard_ids = await self._writer.find_shards(
-                    scope.schema, placement_keys, scope.tick, scope.lagging_shards
+                    scope.schema, placement_keys, scope.tick, scope.published_lagging_shards
                 )
         except TimeoutError:
             raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading the routing maps") from None
-        return shard_ids.intersection(scope.shard_ids)
+        return shard_ids.intersection(scope.shard_ids) | scope.list_unpublished_shards()
 
     def record_cost(self, scope: RowScope, plan: ScanPlan, cost_s: float) -> None:
         key = (scope.schema.table_id, plan.placement_keys is not None)

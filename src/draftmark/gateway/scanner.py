@@ -62,17 +62,29 @@ class RowScope:
     tick: int
     lagging_shards: Mapping[int, int | None]
     row_count: int  # In the view from which the scope was derived; for cost estimates only.
+    published_lagging_shards: Mapping[int, int | None] = field(default_factory=dict)  # Those of that view.
 
     @staticmethod
     def from_view(view: ServedView, schema: TableSchema) -> "RowScope":
         schema, row_count = view.get_model_schema(schema), view.count_rows(schema)
         return RowScope(
-            schema, view.shard_ids, view.get_retained_tick(schema), view.tick, view.lagging_shards, row_count
+            schema,
+            view.shard_ids,
+            view.get_retained_tick(schema),
+            view.tick,
+            view.lagging_shards,
+            row_count,
+            view.lagging_shards,
         )
 
     def get_through_tick(self, shard_id: int) -> int:
         """Return the last covered tick of a shard, which is `after_tick` if none of its rows is covered."""
         return max(self.lagging_shards.get(shard_id, self.tick) or 0, self.after_tick)
+
+    def list_unpublished_shards(self) -> set[int]:
+        """Return the shards that may not have closed their last tick of the scope, and can still add any row to it."""
+        ticks = self.published_lagging_shards.items()
+        return {key for key, tick in ticks if self.get_through_tick(key) > max(tick or 0, self.after_tick)}
 
 
 @dataclass
