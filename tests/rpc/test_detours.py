@@ -73,16 +73,7 @@ def test_slow_handler_and_stopped_peer_get_no_detour():
     uvloop.run(run())
 
 
-@pytest.mark.parametrize(
-    "is_connected",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow handshake counts as a cut link"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_connected", [True, False])
 def test_peer_that_stalls_again_after_answering_the_relay_gets_no_detour(is_connected):
     async def run():
         async with open_peers(check_interval_s=3600) as (_, client, address):
@@ -107,6 +98,21 @@ def test_peer_that_stalls_again_after_answering_the_relay_gets_no_detour(is_conn
             detours._probe_peer = lambda *_: asyncio.sleep(0, False)
             await detours._maintain_detour(address)
             assert not used_relays
+
+    uvloop.run(run())
+
+
+def test_link_that_passes_only_the_start_of_a_handshake_gets_a_detour():
+    async def run():
+        async with open_triangle() as (client, _, address, relay_address):
+            client.is_cut = True  # The server's nonce still arrives.
+
+            def send_and_get_relay():
+                client.send(address, ECHO, b"")
+                return client.detours.relays.get(address)
+
+            await wait_until(send_and_get_relay)
+            assert client.detours.relays == {address: relay_address}
 
     uvloop.run(run())
 

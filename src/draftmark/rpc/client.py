@@ -76,6 +76,11 @@ class _ClientConnection(Connection):
                 _log_certificate_error(host, error.verify_message, minute=int(time.monotonic() // 60))
             self.close(f"connection failed: {error}")
 
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        if transport.get_extra_info("sslcontext") is not None:  # The kernel alone completes a TCP handshake.
+            self._record_handshake_step()
+        super().connection_made(transport)
+
     def handle_handshake(self, body: bytes) -> None:
         if self._server_nonce is None:
             self._server_nonce = body
@@ -224,11 +229,11 @@ class RpcClient:
         return connection is not None and connection.probe_silence()
 
     def has_direct_contact(self, address: str) -> bool:
-        """Return whether the direct connection to `address` is established, and its peer is not silent."""
+        """Return whether `address` has answered on the direct connection, and has not fallen silent since."""
         connection = self._connections.get(address)
         if connection is None or connection.is_closed:
             return False
-        return connection.is_authenticated and connection.silent_check_count < _PING_CHECK_COUNT
+        return connection.has_answered and connection.silent_check_count < _PING_CHECK_COUNT
 
     def list_awaited_peers(self) -> list[str]:
         """Return the addresses that have a pending call, the longest silent first."""

@@ -59,6 +59,7 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(self, secret: str) -> None:
         self.is_authenticated = False
         self.is_closed = False
+        self.has_answered = False
         self.silent_check_count = 0  # Liveness checks since the last received byte; a local pause adds only one.
         self.queue = SendQueue()
         self._secret = secret.encode()
@@ -133,12 +134,17 @@ class Connection(asyncio.BufferedProtocol):
         self._is_writing_paused = False
         self._schedule_flush()
 
+    def _record_handshake_step(self) -> None:
+        """An overloaded peer is slow in each of at most three steps, so each has its own timeout."""
+        self.has_answered, self.silent_check_count = True, 0
+
     def _dispatch_message(self, message: Message) -> None:
         if self.is_closed:
             return
         if self.is_authenticated:
             self.handle_message(message)
         elif message.kind == FrameKind.HANDSHAKE:
+            self._record_handshake_step()
             self.handle_handshake(bytes(message.body))
         else:
             raise ProtocolError(f"frame of kind {message.kind} arrived before authentication")
