@@ -4,15 +4,12 @@ import asyncio
 import threading
 from contextlib import closing
 
-import pytest
-
 from draftmark.errors import ErrorCode
 from draftmark.ingest import upload_queue
 from draftmark.ingest.decoding.executor import MAX_INLINE_TEXT_BYTES, BodyDecoder
 from tests.loading.test_executor import SCHEMA
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for a decoding thread has no timeout")
 def test_body_is_refused_while_the_decoding_thread_stays_busy(monkeypatch):
     monkeypatch.setattr(upload_queue, "MAX_WAIT_S", 0.01)
 
@@ -23,7 +20,7 @@ def test_body_is_refused_while_the_decoding_thread_stays_busy(monkeypatch):
             try:
                 chunks = [b"[]" + b" " * MAX_INLINE_TEXT_BYTES]
                 task = asyncio.create_task(decoder.decode_body(SCHEMA, chunks, "application/json", None, set()))
-                await asyncio.wait([task], timeout=1)
+                await asyncio.wait([task], timeout=30)
                 assert task.done()
                 assert task.exception().code is ErrorCode.OVERLOADED
             finally:

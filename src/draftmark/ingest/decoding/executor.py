@@ -1,11 +1,15 @@
 """Chooses the thread that decodes a request body. journal/ingest-throughput.md has the measurements."""
 
 import asyncio
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 import pyarrow as pa
 
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest import upload_queue
 from draftmark.ingest.decoding.body import decode_rows
 from draftmark.ingest.decoding.limits import BudgetExceededError, DecodingBudget, apply_budget
 from draftmark.schema import TableSchema
@@ -48,7 +52,7 @@ class BodyDecoder:
                 return decode_rows(schema, chunks[0], content_type, content_encoding, omissions)
             return None
 
-        size_bytes, loop, rows = sum(map(len, chunks)), asyncio.get_running_loop(), None
+        size_bytes, rows = sum(map(len, chunks)), None
         is_binary = content_type.startswith("application/vnd.apache.")
         max_inline_bytes = MAX_INLINE_BINARY_BYTES if is_binary else MAX_INLINE_TEXT_BYTES
         if size_bytes <= max_inline_bytes and len(schema.columns) <= _MAX_INLINE_COLUMN_COUNT:
@@ -57,7 +61,22 @@ class BodyDecoder:
             executor = self._small_executor if size_bytes <= _MAX_SMALL_BODY_BYTES else self._concurrent_executor
             expanded_bytes = max(_MAX_CONCURRENT_EXPANSION * size_bytes, MIN_CONCURRENT_DECODED_BYTES)
             budget = DecodingBudget(min(expanded_bytes, _MAX_CONCURRENT_DECODED_BYTES))
-            rows = await loop.run_in_executor(executor, decode_chunks, budget)
+            rows = await _decode_in_thread(executor, partial(decode_chunks, budget))
         if rows is None:
-            rows = await loop.run_in_executor(self._exclusive_executor, decode_chunks, DecodingBudget())
+            rows = await _decode_in_thread(self._exclusive_executor, partial(decode_chunks, DecodingBudget()))
         return rows
+
+
+async def _decode_in_thread(executor: ThreadPoolExecutor, decode: Callable[[], pa.Table | None]) -> pa.Table | None:
+    """Raise OVERLOADED unless `decode` starts within `upload_queue.MAX_WAIT_S`."""
+    call = executor.submit(decode)
+    future = asyncio.wrap_future(call)
+    try:
+        await asyncio.wait([future], timeout=upload_queue.MAX_WAIT_S)
+        if call.cancel():
+            message = f"the batch waited {upload_queue.MAX_WAIT_S:g} s for a decoding thread; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        return await future
+    finally:
+        future.cancel()
+        del call, future  # With an exception of `decode`, they would keep its buffers in a reference cycle.
