@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from contextlib import ExitStack, asynccontextmanager
 from typing import Any, TypeVar
 
 from draftmark.errors import DraftmarkError
@@ -34,10 +35,15 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
 
 
 async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
-    """Like `asyncio.gather`, but the first error also cancels the other coroutines."""
+    """Like `asyncio.gather`, but the first error also cancels the other coroutines.
+
+    Each is cancelled only once, since a second cancellation would interrupt its cleanup.
+    """
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    results = asyncio.gather(*tasks)
+    results.add_done_callback(asyncio.Future.exception)  # Marks it as retrieved.
     try:
-        return await asyncio.gather(*tasks)
+        return await asyncio.shield(results)
     finally:
         await cancel_tasks(tasks)
 
@@ -52,6 +58,22 @@ async def gather_bounded(coroutines: Iterable[Coroutine[Any, Any, ResultT]], max
 
     await gather_or_cancel(run_pending() for _ in range(max_running_count))
     return [results[index] for index in range(len(results))]
+
+
+class ExpiringLock:
+    """Serializes short work in order of arrival. Long or blocked work continues without it after `max_hold_s`."""
+
+    def __init__(self, max_hold_s: float) -> None:
+        self._max_hold_s = max_hold_s
+        self._lock = asyncio.Lock()
+
+    @asynccontextmanager
+    async def hold_lock(self) -> AsyncIterator[None]:
+        await self._lock.acquire()
+        with ExitStack() as stack:
+            stack.callback(self._lock.release)
+            stack.callback(asyncio.get_running_loop().call_later(self._max_hold_s, stack.close).cancel)
+            yield
 
 
 class Signal:

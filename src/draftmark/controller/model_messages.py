@@ -11,6 +11,7 @@ from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
 MIN_LARGE_VALUE_COUNT = 500_000
+_MAX_SMALL_JOB_ROW_COUNT = 1_000_000
 MAX_SPREAD_HOST_COUNT = 64  # Up to this many hosts, spreading the work matters more than fewer reports.
 
 
@@ -107,6 +108,11 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     def is_large(self) -> bool:
         """Large deltas have their own threads and slots, so that a small one never waits for them."""
         return self.row_count * len(self.schema.columns) >= MIN_LARGE_VALUE_COUNT
+
+    @property
+    def is_small_job(self) -> bool:
+        """Training on so few rows takes mostly fixed costs, which hold the GIL."""
+        return self.row_count <= _MAX_SMALL_JOB_ROW_COUNT
 
     def list_shard_rows(self) -> list[ShardRows]:
         return [

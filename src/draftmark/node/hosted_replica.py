@@ -8,8 +8,8 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import contextmanager, nullcontext
+from dataclasses import dataclass, field
 from typing import Any, cast
 
 from draftmark.coordinator.context import ProcessContext
@@ -29,6 +29,7 @@ from draftmark.replication.state_machine import StateMachine
 from draftmark.storage.files import run_disk_io
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord
+from draftmark.tasks import ExpiringLock
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,7 @@ PURGE_INTERVAL_S = 2.0
 MAX_UNFLUSHED_BYTES = 128 << 20  # Past it, applying waits for a checkpoint and the log's backlog grows.
 _MAX_APPLY_BYTES_PER_ITERATION = 16 << 20
 _SNAPSHOT_RETRY_DELAY_S = 1.0
+SMALL_CHECKPOINT_HOLD_S = 5.0  # Only a compaction or a slow disk takes longer, and neither holds the GIL.
 
 
 @dataclass
@@ -50,6 +52,8 @@ class NodeResources:
     failure: asyncio.Future[None]  # Its exception stops the node.
     fence: RegistrationFence
     max_repair_wal_bytes: int = 0  # Replaces `max_wal_bytes` during a repair, which would otherwise start over.
+    # A deletion or a repair makes all replicas' checkpoints due at once. Small ones mostly hold the GIL.
+    small_checkpoint_lock: ExpiringLock = field(default_factory=lambda: ExpiringLock(SMALL_CHECKPOINT_HOLD_S))
 
     def report_failure(self, error: BaseException) -> None:
         if not self.failure.done():
@@ -342,7 +346,8 @@ class HostedReplica:
         return is_possible
 
     async def _write_checkpoint(self) -> None:
-        async with self._store_lock:
+        is_small = self.store.unflushed_bytes < CHECKPOINT_BYTES
+        async with self._node.small_checkpoint_lock.hold_lock() if is_small else nullcontext(), self._store_lock:
             self._checkpoint_at_s = time.monotonic()
             self._wal_bytes_at_checkpoint = self._node.wal.appended_bytes
             with self._suppress_damage():

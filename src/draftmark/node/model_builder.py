@@ -6,7 +6,7 @@ import gc
 import logging
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -37,7 +37,7 @@ from draftmark.node.shard_trainer import count_training_slots, create_delta_exec
 from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
-from draftmark.tasks import gather_or_cancel
+from draftmark.tasks import ExpiringLock, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -93,10 +93,17 @@ class _Stopwatch:
 
 
 class ModelBuilder:
-    def __init__(self, context: ProcessContext, distributor: FileDistributor, receiver: OutputReceiver) -> None:
+    def __init__(
+        self,
+        context: ProcessContext,
+        distributor: FileDistributor,
+        receiver: OutputReceiver,
+        small_job_lock: ExpiringLock,
+    ) -> None:
         self._context = context
         self._distributor = distributor
         self._receiver = receiver
+        self._small_job_lock = small_job_lock
         self._delta_fetcher = DeltaFetcher(context, distributor.suspects)
         self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
@@ -204,4 +211,6 @@ class ModelBuilder:
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         delays_tick = request.kind is ModelKind.DELTA and not request.delta_files
         executor = self._delta_executors[request.is_large] if delays_tick else self._executors[request.queue]
-        return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
+        is_small_window = request.is_small_job and request.max_bytes is not None
+        async with self._small_job_lock.hold_lock() if is_small_window else nullcontext():
+            return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)

@@ -46,8 +46,10 @@ from draftmark.storage.model_transfer import (
     RetainRequest,
     compute_copy_timeout_s,
 )
+from draftmark.tasks import ExpiringLock
 
 FILE_GRACE_PERIOD_S = 60.0
+SMALL_JOB_HOLD_S = 2.0  # After this long, a step of a small job no longer delays the next one.
 _DISK_THREAD_COUNT = 8
 
 
@@ -57,8 +59,10 @@ async def open_model_service(context: ProcessContext, host: ReplicaHost) -> Asyn
     distributor = FileDistributor(context)
     files = _FileService(context, distributor)
     tasks, receiver, reports = TaskRegistry(), OutputReceiver(), ReportStore()
-    trainer = ShardTrainer(context, host, receiver, reports)
-    builder, jobs = ModelBuilder(context, distributor, receiver), ResumableJobs()
+    # Each thread that competes for the GIL delays every callback of the event loop; see journal/bug-slow-ticks.md.
+    small_job_lock = ExpiringLock(SMALL_JOB_HOLD_S)
+    trainer = ShardTrainer(context, host, receiver, reports, small_job_lock)
+    builder, jobs = ModelBuilder(context, distributor, receiver, small_job_lock), ResumableJobs()
 
     async def build_model(request: BuildModelRequest) -> ModelRecord:
         build = functools.partial(builder.build_model, request)

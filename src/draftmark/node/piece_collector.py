@@ -45,7 +45,6 @@ _MAX_CONNECTING_COUNT, _CONNECT_TIMEOUT_S = 3, 3.0
 _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
-_MAX_SMALL_ROW_COUNT = 1_000_000
 _MIN_LARGE_WINDOW_BYTES = 50_000_000
 
 
@@ -214,7 +213,7 @@ class PieceCollector:
 
         is_large = self._is_large and queue is not TrainingQueue.URGENT  # Deltas must not wait for a long job.
         # A first-level summary overtakes the previous job's report, so that its plan is ready when that report ends.
-        is_small = self._request.row_count <= _MAX_SMALL_ROW_COUNT or (is_summary and queue is TrainingQueue.URGENT)
+        is_small = self._request.is_small_job or (is_summary and queue is TrainingQueue.URGENT)
 
         def create_task(task_id: str) -> TrainPieceRequest:
             address = self._context.address

@@ -45,7 +45,7 @@ from draftmark.query_budget import QueryBudget
 from draftmark.rpc import Empty
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_transfer import get_node_address
-from draftmark.tasks import gather_bounded, gather_or_cancel
+from draftmark.tasks import ExpiringLock, gather_bounded, gather_or_cancel
 
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
@@ -93,12 +93,18 @@ def _model_rows(build: Callable[[Iterator[pa.Table]], bytes], pipe: RowPipe) -> 
 
 class ShardTrainer:
     def __init__(
-        self, context: ProcessContext, host: ReplicaHost, receiver: OutputReceiver, reports: ReportStore
+        self,
+        context: ProcessContext,
+        host: ReplicaHost,
+        receiver: OutputReceiver,
+        reports: ReportStore,
+        small_job_lock: ExpiringLock,
     ) -> None:
         self._context = context
         self._host = host
         self._receiver = receiver
         self._reports = reports
+        self._small_job_lock = small_job_lock
         self._slot_count = count_training_slots()
         self._large_slot_count = max(1, read_host_memory().total_bytes // _MEMORY_BYTES_PER_LARGE_SLOT)
         # The secret makes the name in the shared temporary directory unpredictable to other users.
@@ -167,6 +173,7 @@ class ShardTrainer:
             async with (
                 self._hold_slot(request.queue + "-small" * request.is_small, self._slot_count),
                 self._hold_slot("memory", self._large_slot_count) if request.is_large else nullcontext(),
+                self._small_job_lock.hold_lock() if request.is_small else nullcontext(),
             ):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
         if content and request.retains_report:
