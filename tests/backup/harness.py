@@ -2,6 +2,7 @@
 
 import contextlib
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -58,7 +59,9 @@ class Operator:
         await self.cluster.acquire_view(tick)
 
     def count_batch_records(self, index):
-        return sum(len(read_batch_records(self.location, name)) for name in index.batch_files) // RECORD_TYPE.itemsize
+        """Count those of permanent keys."""
+        content = b"".join(read_batch_records(self.location, name) for name in index.batch_files)
+        return np.sum(np.frombuffer(content, RECORD_TYPE)["expiry_age_us"] >= shard_state.MIN_OWNER_TAG)
 
 
 @contextlib.contextmanager

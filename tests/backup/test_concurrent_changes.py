@@ -119,7 +119,7 @@ def test_a_backup_omits_a_table_that_is_restored_at_its_watermark(tmp_path, monk
         monkeypatch.setattr(retries, "STALL_TIMEOUT_S", -1)
         with run_before(cluster_state, "_reserve_next_view", lambda: operator.interrupt_restore("events")):
             index = await operator.write_backup()
-        assert ([table.schema.name for table in index.tables], index.batch_files) == (["other"], [])
+        assert [table.schema.name for table in index.tables] == ["other"] and operator.count_batch_records(index) == 0
         assert operator.writer.restoring_names == [max(await operator.read_tables())]
 
     run_operator(tmp_path, scenario)

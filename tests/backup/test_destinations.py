@@ -1,8 +1,11 @@
 """A backup that exits with 0 can be restored: from S3, after damage, and beside other runs."""
 
 import re
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
+from draftmark.storage.backup_location import BackupLocation
 from tests.backup.test_backup_and_restore import (
     create_events,
     insert_events,
@@ -47,3 +50,21 @@ def test_simultaneous_backups_all_succeed(source_cluster, target_cluster, source
     assert len({re.search(r"at watermark (\S+)", output)[1] for output in outputs}) == 3
     run_restore(target_cluster, tmp_path)
     assert read_rows(target) == read_rows(source)
+
+
+def test_transient_s3_errors_are_retried(monkeypatch):
+    statuses = [503, 500, 503, 503]
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_HEAD(self):
+            self.send_response(statuses.pop() if statuses else 200)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        options = {"endpoint_override": f"http://127.0.0.1:{server.server_port}", "region": "us-east-1"}
+        location = BackupLocation("bucket", (*options.items(), ("access_key", "a"), ("secret_key", "b")))
+        assert location.read_file("empty") == b"" and not statuses
+        server.shutdown()

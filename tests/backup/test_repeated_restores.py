@@ -8,7 +8,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.schema import TableOrigin
 from draftmark.storage import backup_rows, shard_state
 from draftmark.storage.backup_location import BackupLocation
-from tests.backup.harness import run_operator
+from tests.backup.harness import InterruptionError, run_operator
 from tests.views.harness import count_modelled_rows
 from tests.views.test_successors import count_exactly
 
@@ -140,5 +140,27 @@ def test_a_restore_that_version_0_3_0_started_resumes_with_whole_row_groups(tmp_
         monkeypatch.setattr(backup_rows, "ROW_GROUP_BYTES", 2000)
         await operator.restore_backup()
         assert await count_exactly(operator.run_sql) == 1000
+
+    run_operator(tmp_path, scenario)
+
+
+def test_a_restore_resumes_after_a_deletion_from_a_table_that_it_has_finished(tmp_path, monkeypatch):
+    def rename_first_table(table, *arguments, plan_rename=restore._plan_rename):
+        if table.schema.name == "other":
+            raise InterruptionError
+        return plan_rename(table, *arguments)
+
+    async def scenario(operator):
+        await operator.cluster.create_table("other")
+        await operator.write_backup()
+        for name in ("events", "other"):
+            await operator.run_sql(f"DROP TABLE {name}")
+        with monkeypatch.context() as patch, pytest.raises(InterruptionError):
+            patch.setattr(restore, "_plan_rename", rename_first_table)
+            await operator.restore_backup()
+        await operator.run_sql("DELETE FROM events WHERE cost > 1")
+        assert [table.schema.name for table in await operator.restore_backup()] == ["other"]
+        assert (await operator.read_tables()).keys() == {"events", "other"}
+        assert await count_exactly(operator.run_sql) < 1000
 
     run_operator(tmp_path, scenario)

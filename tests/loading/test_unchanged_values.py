@@ -200,3 +200,11 @@ def test_repeated_header_in_another_order_is_refused(load_rows, option):
 
 def test_excluded_column_of_a_padded_file_may_have_long_values(load_rows):
     assert load_rows("(x BIGINT)", f'x, body\n1, "{"a" * 200_000}"\n', excluded_names={"body"}) == [(1,)]
+
+
+def test_path_need_not_be_utf_8_except_in_a_partition_value(load_rows):
+    for contents in ("x\n1\n", {"x": [1]}):
+        assert load_rows("(x BIGINT)", contents, "K\udcf6ln") == [(1,)]
+    for directory in ("city=K\udcf6ln", "city=K%F6ln"):
+        with pytest.raises(DraftmarkError, match=r"directory name .* is not UTF-8"):
+            load_rows("(x BIGINT, city TEXT)", "x\n1\n", directory)

@@ -36,7 +36,9 @@ def test_history_is_bounded_and_still_finds_every_shard_of_a_key(hours_per_added
             await writer.load_maps()
             assert await writer.add_map(routing_map, hour * HOUR_US) == hour
             await writer.retire_maps(hour * HOUR_US)
-            assert len(await coordinator.list_keys(ROUTING_PREFIX)) <= 28 + REUSABLE_VERSION_COUNT
+            keys = await coordinator.list_keys(ROUTING_PREFIX)
+            keys.remove("routing/t/0")  # It stays, as the sign that version 0.2.0 wrote to the table.
+            assert len(keys) <= 28 + REUSABLE_VERSION_COUNT
         assert await idle.add_map(RoutingMap((0,)), 1) is None
         for history in (writer, idle, late):
             await history.load_maps()

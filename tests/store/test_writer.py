@@ -494,13 +494,13 @@ def test_retries_divide_the_oversized_chunk_of_a_format_2_record_alike(run_with_
     run_with_cluster(scenario, 3)
 
 
-def test_format_2_record_of_a_batch_over_the_limit_is_reported_as_partly_stored(run_with_cluster, monkeypatch):
+def test_format_2_record_of_a_batch_over_the_limit_is_completed(run_with_cluster, monkeypatch):
     async def scenario(cluster, writer):
         await store_partly_with_format_2_record(cluster, writer, rows := generate_rows(0, 1000), "key")
         monkeypatch.setattr(chunk_sizes, "MAX_ENCODED_BATCH_BYTES", 1000)
-        with pytest.raises(DraftmarkError, match="may be partly stored"):
-            await writer.write_batch(SCHEMA, rows, "key")
-        assert cluster.count_shard_rows()[0] == 0
+        monkeypatch.setattr(writer_module, "CHUNK_BYTES", 5000)
+        await writer.write_batch(SCHEMA, rows, "key")
+        assert cluster.read_rows() == normalize_rows([rows])
 
     run_with_cluster(scenario, 3)
 

@@ -1,4 +1,4 @@
-"""Restores the records of permanent idempotency keys."""
+"""Restores the records of idempotency keys."""
 
 import asyncio
 from collections import defaultdict
@@ -17,7 +17,7 @@ from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
 from draftmark.storage.batch_archive import RECORD_TYPE
 from draftmark.storage.commands import ImportRecords, encode_entry
-from draftmark.storage.shard_state import compute_owner_tag
+from draftmark.storage.shard_state import MIN_OWNER_TAG, compute_owner_tag
 from draftmark.tasks import gather_bounded
 
 _WRITE_TIMEOUT_S = 30.0
@@ -44,7 +44,7 @@ async def import_batch_records(
         while names and new_tags:
             content = bytearray()
             while names and len(content) < _MAX_BUFFERED_RECORD_BYTES:
-                content += await asyncio.to_thread(read_batch_records, location, names.pop())
+                content += await asyncio.to_thread(read_batch_records, location, names.pop(0))
             for (home_shard_ids, mask_change), tag_changes in new_tags.items():
                 records = _select_and_retag(np.frombuffer(content, RECORD_TYPE), tag_changes)
                 records["key"][:, 0] ^= np.uint64(mask_change)
@@ -55,9 +55,10 @@ async def import_batch_records(
 
 def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.ndarray:
     old_tags, new_tags = np.array(sorted(tag_changes.items()), np.int64).T
-    records = records[np.isin(records["expiry_age_us"], old_tags)]
-    records["expiry_age_us"] = new_tags[np.searchsorted(old_tags, records["expiry_age_us"])]
-    return records
+    permanent = records[np.isin(records["expiry_age_us"], old_tags)]
+    permanent["expiry_age_us"] = new_tags[np.searchsorted(old_tags, permanent["expiry_age_us"])]
+    selected = np.concatenate([permanent, records[records["expiry_age_us"] < MIN_OWNER_TAG]])
+    return selected[np.argsort(selected["first_tick"], kind="stable")]  # A key's last imported record counts.
 
 
 async def _send_records(shard_client: ShardClient, shard_id: int, records: np.ndarray) -> None:

@@ -6,12 +6,20 @@ from collections import defaultdict
 from contextlib import closing
 from typing import NamedTuple
 
-from draftmark.backup.cluster_state import ClusterState, capture_state, hold_purges
+from draftmark.backup.cluster_state import ClusterState, capture_state, hold_purges, read_issued_tick, wait_for_view
 from draftmark.backup.commit import check_newest_index, check_same_cluster, commit_backup
 from draftmark.backup.file_names import RowFile, RowSet, get_batch_name_prefix, list_column_digests
-from draftmark.backup.index import FORMAT_VERSION, BackupIndex, TableBackup, find_newest_index, read_index
+from draftmark.backup.index import (
+    FORMAT_VERSION,
+    BackupIndex,
+    TableBackup,
+    UnfinishedBatch,
+    find_newest_index,
+    read_index,
+)
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_ages import split_by_age
+from draftmark.backup.unfinished_batches import list_unfinished_batches
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -22,6 +30,7 @@ from draftmark.node.backup_service import (
     SPLIT_ROWS,
     VERIFY_FILES,
     ExportRecordsRequest,
+    ExportRecordsResponse,
     ExportRowsRequest,
     SplitRowsRequest,
     VerifyFilesRequest,
@@ -86,23 +95,38 @@ class BackupWriter:
         if previous and previous.tick >= state.tick:
             message = f"{location} holds a backup at {previous.watermark}, which is ahead of this cluster's clock"
             raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"{message}; choose another destination")
-        shard_ids, self.abandoned_batch_count = state.manifest.shard_ids, 0
-        batch_files = await gather_or_cancel(self._export_records(state, shard_id) for shard_id in shard_ids)
+        batch_files, unfinished_batches = await self._export_records(state)
         self._drain_time_s = _MIN_DRAIN_TIME_S
-        tables = await self._export_tables(state, _list_exports(names, previous))
+        tables = await self._export_tables(state, _list_exports(names, previous), unfinished_batches)
         watermark, self.restoring_names = format_watermark(state.tick), state.restoring_names
-        return BackupIndex(FORMAT_VERSION, watermark, tables, state.users, list(filter(None, batch_files)))
+        return BackupIndex(FORMAT_VERSION, watermark, tables, state.users, batch_files)
 
-    async def _export_records(self, state: ClusterState, shard_id: int) -> str | None:
-        prefix = get_batch_name_prefix(shard_id, state.tick)
+    async def _export_records(self, state: ClusterState) -> tuple[list[str], list[UnfinishedBatch]]:
+        """Return the names of the files of finished records, and the unfinished batches with rows in the backup."""
+        context = self._context
+        batches = await list_unfinished_batches(context, self._shard_client, state)
+        # A batch that is still unfinished at a later tick had released none of its pieces when they were listed.
+        min_tick = (await wait_for_view(context, await read_issued_tick(context) + 1)).tick if batches else 0
+        batch_ids = {batch.routing.batch_id for batch in batches}
         owner_ids = {owner_id for schema in state.schemas for owner_id in schema.record_owner_ids}
-        request = ExportRecordsRequest(shard_id, state.period, owner_ids, self._location, prefix)
-        response = await self._shard_client.call_replica(shard_id, EXPORT_RECORDS, request, _CALL_TIMEOUT_S)
-        self.written_bytes += response.size_bytes
-        self.abandoned_batch_count += response.abandoned_count
-        return response.file_name
 
-    async def _export_tables(self, state: ClusterState, existing: list[_Export]) -> list[TableBackup]:
+        async def export_shard_records(shard_id: int) -> ExportRecordsResponse:
+            prefix = get_batch_name_prefix(shard_id, state.tick)
+            request = ExportRecordsRequest(
+                shard_id, state.period, owner_ids, self._location, prefix, batch_ids, min_tick
+            )
+            return await self._shard_client.call_replica(shard_id, EXPORT_RECORDS, request, _CALL_TIMEOUT_S)
+
+        responses = await gather_or_cancel(map(export_shard_records, state.manifest.shard_ids))
+        self.written_bytes += sum(sum(response.file_sizes.values()) for response in responses)
+        self.abandoned_batch_count = sum(response.abandoned_count for response in responses)
+        open_ids = {batch_id for response in responses for batch_id in response.omitted_batch_ids}
+        batches = [batch for batch in batches if batch.routing.batch_id in open_ids and batch.routing.restored]
+        return [name for response in responses for name in response.file_sizes], batches
+
+    async def _export_tables(
+        self, state: ClusterState, existing: list[_Export], unfinished_batches: list[UnfinishedBatch]
+    ) -> list[TableBackup]:
         row_counts = {
             schema.table_id: sum(model.rows.row_count for model in state.get_table_view(schema.table_id).models)
             for schema in state.schemas
@@ -125,6 +149,7 @@ class BackupWriter:
                 files[schema.table_id],
                 state.streams.get(schema.table_id, {}),
                 await has_unrecorded_files(self._context.coordinator, schema),
+                [batch for batch in unfinished_batches if batch.table_id == schema.table_id],
             )
             for schema in state.schemas
         ]

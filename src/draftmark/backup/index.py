@@ -11,6 +11,7 @@ from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation, compute_checksum
+from draftmark.storage.commands import Routing
 from draftmark.ticks import parse_watermark
 
 FORMAT_VERSION = 2  # Format 1 has the same fields, but no checksum of the index or in the names of files.
@@ -19,11 +20,20 @@ _CHECKSUM_PREFIX = b'{"checksum": "'
 _CHECKSUM_SUFFIX = b'",'
 
 
+class UnfinishedBatch(msgspec.Struct, frozen=True):
+    table_id: str
+    batch_key: bytes
+    digest: bytes
+    routing: Routing
+    is_permanent: bool
+
+
 class TableBackup(msgspec.Struct, frozen=True):
     schema: TableSchema
     files: dict[str, int]  # The row count of each.
     streams: dict[str, StreamPosition]
     has_unrecorded_files: bool = False
+    unfinished_batches: list[UnfinishedBatch] = []
 
 
 class BackupIndex(msgspec.Struct, frozen=True):

@@ -17,6 +17,7 @@ from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, 
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_ages import get_ingest_tick, group_by_age
 from draftmark.backup.row_loader import RowLoader
+from draftmark.backup.unfinished_batches import reopen_batches
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import STREAMS_PREFIX
@@ -61,11 +62,12 @@ class BackupRestorer:
 
     async def restore_backup(self, report_progress: ReportProgress) -> list[TableBackup]:
         """Return the tables that this run has finished."""
-        await retry_step(self._check_preconditions)
+        finished = await retry_step(self._check_preconditions)
         pending, copies = [], []
         for table in self._index.tables:
-            await self._commit_change(partial(_plan_creation, table, self._tick, self._mask_change))
-            schema = _get_copy(self._catalog, table, self._tick)
+            if (schema := finished.get(table.schema.name)) is None:
+                await self._commit_change(partial(_plan_creation, table, self._tick, self._mask_change))
+                schema = _get_copy(self._catalog, table, self._tick)
             copies.append((table, schema))
             if schema.is_restoring:
                 pending.append((table, schema))
@@ -78,7 +80,9 @@ class BackupRestorer:
         tick = await retry_step(partial(read_issued_tick, self._context))
         for table, schema in copies:
             self._report_overdue_rows(table, schema, tick)
+        await self._restore_users({table.schema.table_id: schema.table_id for table, schema in copies})
         for table, schema in pending:
+            await retry_step(partial(reopen_batches, self._context, table, schema))
             await retry_step(partial(self._restore_streams, table, schema))
             finished_tick = await retry_step(partial(read_issued_tick, self._context))
             await self._commit_change(partial(_plan_rename, table, self._tick, finished_tick))
@@ -87,19 +91,25 @@ class BackupRestorer:
                 if schema.is_restoring:
                     message = f'table "{schema.name}" is an unfinished restore of another backup'
                     self.notices.append(f'{message} of "{table.schema.name}"; drop it to free its space')
-        await self._restore_users({table.schema.table_id: schema.table_id for table, schema in copies})
         await asyncio.sleep(LEASE_S)
         return [table for table, _ in pending]
 
-    async def _check_preconditions(self) -> None:
+    async def _check_preconditions(self) -> dict[str, TableSchema]:
+        """Return by name the tables that an interrupted run has finished, which may have been changed since."""
         await self._catalog.refresh(_TIMEOUT_S)
+        copies = [(table, each) for table in self._index.tables for each in _list_copies(self._catalog, table)]
+        copies = [(table, each) for table, each in copies if each.origin and each.origin.tick == self._tick]
+        is_resuming = any(each.is_restoring for _, each in copies)
+        finished = {each.name: each for table, each in copies if is_resuming and each.name == table.schema.name}
         for table in self._index.tables:
-            if (schema := _find_copy(self._catalog, table, self._tick)) is None or schema.is_restoring:
+            schema = finished.get(table.schema.name) or _find_copy(self._catalog, table, self._tick)
+            if schema is None or schema.is_restoring:
                 _check_name_is_free(self._catalog, table)
         # The ticks in batch records and `truncated_tick` must precede those of all new rows.
         if (await wait_for_view(self._context, await read_issued_tick(self._context) + 1)).tick < self._tick:
             message = f"the backup's watermark, {self._index.watermark}, is ahead of the cluster's clock"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        return finished
 
     async def _commit_change(self, plan_writes: Callable[[Catalog], Mapping[str, bytes | None]]) -> None:
         await retry_step(partial(self._catalog.commit_change, partial(plan_writes, self._catalog), _TIMEOUT_S))
@@ -171,7 +181,7 @@ def _list_copies(catalog: Catalog, table: TableBackup) -> list[TableSchema]:
 def _compute_content_digest(table: TableBackup, tick: int) -> str:
     """The result for the `tick` of one backup is the same in a later one that has only added files."""
     names = sorted(name for name in table.files if (parse_backup_tick(name) or 0) <= tick)
-    return compute_checksum(msgspec.json.encode([table.schema, names]))
+    return compute_checksum(msgspec.json.encode([table.schema, names, table.unfinished_batches]))
 
 
 def _find_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema | None:

@@ -45,8 +45,9 @@ def backup(config: ProcessConfig, directory: Path | None, destination: str) -> N
         for name in writer.restoring_names:
             click.echo(escape_unprintable(f'table "{name}" is omitted, because its restore is unfinished'), err=True)
         if count := writer.abandoned_batch_count:
-            advice = "a restored table refuses their retries, so finish them and back up again"
-            click.echo(f"{count:,} batches of interrupted loads or streams are unfinished; {advice}", err=True)
+            click.echo(
+                f"{count:,} batches may be in the backup in part; a restored table refuses their retries", err=True
+            )
         written = f"wrote {writer.written_row_count:,} rows in {writer.written_bytes / 1e6:,.1f} MB"
         click.echo(f"Backed up {_describe_backup(index)}; {written}")
 

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.splitting import Chunk
 from draftmark.storage.commands import Routing
+from draftmark.table_sizes import split_by_bytes
 
 MAX_ENCODED_BATCH_BYTES = 1 << 30
 MAX_PIECE_BYTES = 48 << 20  # A log entry has at most 64 MiB.
@@ -32,11 +33,13 @@ def measure_chunk(rows: pa.Table, shard_count: int) -> int:
     return size_bytes
 
 
-def plan_chunks(rows: pa.Table, chunk_row_count: int, target_bytes: int, shard_count: int) -> dict[range, int] | None:
+def plan_chunks(
+    rows: pa.Table, chunk_row_count: int, target_bytes: int, shard_count: int, is_limited: bool = True
+) -> dict[range, int] | None:
     """Halve the chunks of `chunk_row_count` rows that exceed `target_bytes`, and return the sizes of all chunks.
 
     A chunk whose halves would repeat its texts stays whole if each piece fits in a log entry. Return None if the total
-    exceeds MAX_ENCODED_BATCH_BYTES.
+    exceeds MAX_ENCODED_BATCH_BYTES and `is_limited`.
     """
 
     def measure_range(chunk: range, copy_count: int = shard_count) -> int:
@@ -56,7 +59,7 @@ def plan_chunks(rows: pa.Table, chunk_row_count: int, target_bytes: int, shard_c
         whole = range(start, min(start + chunk_row_count, rows.num_rows))
         for chunk, size_bytes in split_chunk(whole, measure_range(whole)):
             sizes[chunk] = size_bytes
-            if (total_bytes := total_bytes + size_bytes) > MAX_ENCODED_BATCH_BYTES:
+            if (total_bytes := total_bytes + size_bytes) > MAX_ENCODED_BATCH_BYTES and is_limited:
                 return None
     return sizes
 
@@ -69,15 +72,10 @@ def build_size_error() -> DraftmarkError:
     )
 
 
-def check_recorded_chunks(chunks: list[Chunk]) -> None:
-    """Apply the limits to the shards that an unfinished batch uses, which may be fewer than a new batch would."""
-    total_bytes = sum(measure_chunk(chunk.rows, len(np.unique(chunk.route_rows()))) for chunk in chunks)
-    if total_bytes > MAX_ENCODED_BATCH_BYTES or any(measure_chunk(each.rows, 1) > MAX_PIECE_BYTES for each in chunks):
-        raise DraftmarkError(
-            ErrorCode.ALREADY_EXISTS,
-            "the batch may be partly stored, and its repeated texts are too large to complete it; "
-            "DELETE its rows, then send smaller batches",
-        )
+def group_chunks(chunks: list[Chunk]) -> Iterator[list[Chunk]]:
+    """Yield the chunks that the retry of a batch above MAX_ENCODED_BATCH_BYTES encodes at one time."""
+    sizes = np.array([chunk.size_bytes for chunk in chunks], np.int64)
+    return (chunks[start:stop] for start, stop in split_by_bytes(sizes, MAX_ENCODED_BATCH_BYTES // 4))
 
 
 def list_chunks(routing: Routing, row_count: int) -> list[range]:

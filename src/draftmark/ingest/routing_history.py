@@ -78,7 +78,11 @@ async def has_unrecorded_files(coordinator: Coordinator, schema: TableSchema) ->
         return False
     if schema.origin:
         return schema.origin.has_unrecorded_files
-    entry = await coordinator.read_entry(f"{ROUTING_PREFIX}{schema.table_id}/0")
+    return await _is_map_without_tick(coordinator, f"{ROUTING_PREFIX}{schema.table_id}/0")
+
+
+async def _is_map_without_tick(coordinator: Coordinator, key: str) -> bool:
+    entry = await coordinator.read_entry(key)
     return entry is not None and "created_tick" not in decode_record(entry.value, dict[str, object])
 
 
@@ -185,10 +189,10 @@ class RoutingHistory:
         if not versions:
             return
         expected = {self._retired_key: self._retired_revision}
-        kept_versions = set() if self._created_ticks.get(0) else {0}  # See `has_unrecorded_files`.
         retired = await asyncio.to_thread(self._retired.add_maps, [self.maps[key] for key in versions], self.newest_map)
         used_versions = await fetch_used_versions() if fetch_used_versions else set()
-        used_versions |= kept_versions
+        if 0 in versions and await _is_map_without_tick(self._coordinator, f"{self._prefix}0"):
+            used_versions = used_versions | {0}  # `has_unrecorded_files` reads it.
         writes = dict.fromkeys(f"{self._prefix}{version}" for version in versions if version not in used_versions)
         await self._coordinator.commit_transaction(expected, {**writes, self._retired_key: encode_record(retired)})
 

@@ -51,6 +51,9 @@ class RoutingMaps:
         """The fixed slot table for batch keys: the shards of version 0. Valid once `select_version` has returned."""
         return self._history.home_shard_ids
 
+    def find_home_shard(self, batch_key: bytes) -> int:
+        return self.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(self.home_shard_ids)]
+
     def observe_traffic(self, slots: np.ndarray) -> None:
         add_slot_counts(self._slot_row_counts, slots)
         self._window_row_count += len(slots)

@@ -21,7 +21,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.chunk_sizes import (
     build_size_error,
-    check_recorded_chunks,
+    group_chunks,
     list_chunks,
     measure_chunk,
     plan_chunks,
@@ -30,6 +30,7 @@ from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX, split_fingerprint
 from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
+from draftmark.ingest.restored_pieces import separate_restored_rows
 from draftmark.ingest.routing_history import LaggingShards
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
@@ -39,6 +40,7 @@ from draftmark.replication.override import list_lost_ticks
 from draftmark.schema import TableSchema
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import (
+    BATCH_ID_BYTES,
     BATCH_KEY_BYTES,
     DIGEST_BYTES,
     AppendRows,
@@ -71,7 +73,6 @@ BARRIER_KEY = TOPOLOGY_PREFIX + "backup_barrier"
 MAX_BARRIER_DURATION_S = 25.0
 _MAX_BARRIER_WAIT_S = 8.0
 _CAPACITY_POLL_S = 0.1
-_BATCH_ID_BYTES = 12
 _FIRST_ADOPTED_CHUNK_INDEX = 1 << 31  # Above the index of any original chunk; see `Routing.adopt_chunks`.
 _MAP_VERSIONS_TIMEOUT_S = 5.0
 
@@ -163,7 +164,7 @@ class BatchWriter:
     async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
         """Return the keys that have a record, without creating one."""
         maps = self._get_routing_maps(schema)
-        routing = Routing(batch_id=bytes(_BATCH_ID_BYTES), chunk_row_count=1, map_version=0, shard_id=None)
+        routing = Routing(batch_id=bytes(BATCH_ID_BYTES), chunk_row_count=1, map_version=0, shard_id=None)
 
         async def has_record(idempotency_key: str) -> bool:
             batch_key, shard_id = self._locate_home(schema, split_fingerprint(idempotency_key)[0], maps)
@@ -243,6 +244,12 @@ class BatchWriter:
         self, batch: _Batch, is_retry_only: bool, wait_for_truncation: Callable[[], Awaitable[None]] | None
     ) -> tuple[int, int]:
         maps = self._get_routing_maps(batch.schema)
+        if batch.is_too_large:
+            if not (batch.idempotency_key and await self.find_used_keys(batch.schema, [batch.idempotency_key])):
+                raise build_size_error()
+            plan = partial(plan_chunks, batch.rows, batch.chunk_row_count, 2 * CHUNK_BYTES, batch.shard_count)
+            chunk_sizes = await asyncio.to_thread(plan, is_limited=False)
+            batch = dataclasses.replace(batch, chunk_sizes=chunk_sizes or {})
         routing = await self._propose_routing(batch, maps)
         batch_key, home_shard_id = self._locate_home(batch.schema, batch.idempotency_key, maps)
         if batch.idempotency_key is not None:
@@ -282,8 +289,9 @@ class BatchWriter:
                     raise DraftmarkError(
                         ErrorCode.ALREADY_EXISTS,
                         f"the batch with Idempotency-Key {batch.idempotency_key!r} was interrupted over 24 hours ago, "
-                        f"or the recovery of shard-{home_shard_id} lost its record. It may be partly stored, so a "
-                        "retry could store rows twice; delete its rows and use a new key, or TRUNCATE the table first",
+                        f"a backup cut it, or the recovery of shard-{home_shard_id} lost its record. It may be partly "
+                        "stored, so a retry could store rows twice; delete its rows and use a new key, or TRUNCATE "
+                        "the table first",
                     )
                 if batch.schema.truncated_tick >= result.first_tick > 0:
                     raise DraftmarkError(
@@ -351,7 +359,7 @@ class BatchWriter:
         is_keyed = batch.schema.placement == "key"
         shard_ids, excluded_shard_ids = self._shards.get_shard_sets()
         return Routing(
-            batch_id=secrets.token_bytes(_BATCH_ID_BYTES),
+            batch_id=secrets.token_bytes(BATCH_ID_BYTES),
             chunk_row_count=batch.chunk_row_count,
             map_version=await maps.select_version((shard_ids, excluded_shard_ids if is_keyed else ())),
             shard_id=None if is_keyed else self._shards.select_local_shard(batch.size_bytes),
@@ -375,8 +383,7 @@ class BatchWriter:
         name = f"{schema.key_namespace}/{idempotency_key}".encode(errors="surrogatepass")
         key_hash = int.from_bytes(hashlib.blake2b(name, digest_size=BATCH_KEY_BYTES).digest(), "little")
         batch_key = (key_hash ^ schema.key_mask).to_bytes(BATCH_KEY_BYTES, "little")
-        shard_id = maps.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(maps.home_shard_ids)]
-        return batch_key, shard_id
+        return batch_key, maps.find_home_shard(batch_key)
 
     async def _append_chunks(
         self,
@@ -404,17 +411,21 @@ class BatchWriter:
                 chunks, stored = await self._cut_missing_rows(batch, maps, record)
             else:
                 chunks = await self._cut_chunks(batch, maps, record)
-            if batch.is_too_large:
-                await asyncio.to_thread(check_recorded_chunks, chunks)
+            if record.routing.restored:
+                chunks, stored = await asyncio.to_thread(
+                    separate_restored_rows, chunks, record.routing, batch.slots, batch.schema.truncated_tick
+                )
             if is_retry and sum(chunk.size_bytes for chunk in chunks) > MAX_INLINE_BYTES:
                 piece_ticks = await self._fetch_piece_ticks(batch.schema, chunks)
                 stored |= {piece_id: ticks for piece_id, ticks in piece_ticks.items() if None not in ticks.values()}
-            futures = {
-                chunk.piece_id: self._dispatcher.submit_chunk(batch.schema, chunk, lambda: lease_tick)
-                for chunk in chunks
-                if chunk.piece_id not in stored
-            }
-            return stored | dict(zip(futures, await asyncio.gather(*futures.values()), strict=True))
+            missing = [chunk for chunk in chunks if chunk.piece_id not in stored]
+            for group in group_chunks(missing) if batch.is_too_large else [missing]:
+                futures = {
+                    chunk.piece_id: self._dispatcher.submit_chunk(batch.schema, chunk, lambda: lease_tick)
+                    for chunk in group
+                }
+                stored.update(zip(futures, await asyncio.gather(*futures.values()), strict=True))
+            return stored
         finally:
             renewal.cancel()
 
@@ -466,7 +477,7 @@ class BatchWriter:
             if (is_missing := route >= 0).any():
                 rows = batch.rows.slice(row_range.start, len(row_range)).filter(is_missing)
                 piece_id = routing.batch_id + index.to_bytes(4, "little")
-                size_bytes = measure_chunk(rows, batch.shard_count)
+                size_bytes = batch.chunk_sizes.get(row_range) or measure_chunk(rows, batch.shard_count)
                 chunks.append(Chunk(piece_id, record.lease_tick, rows, size_bytes, route[is_missing].copy))
         return chunks, stored
 

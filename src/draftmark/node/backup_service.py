@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from functools import lru_cache, partial
+from itertools import chain
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -26,7 +27,15 @@ from draftmark.rpc import Method
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation, parse_checksum
 from draftmark.storage.backup_rows import encode_parquet_files, read_batch
-from draftmark.storage.shard_state import ABANDONED_TICK, MAX_TICK
+from draftmark.storage.batch_archive import pack_records
+from draftmark.storage.shard_state import (
+    ABANDONED_TICK,
+    MAX_TICK,
+    MIN_OWNER_TAG,
+    OpenRecord,
+    ShardState,
+    compute_owner_tag,
+)
 from draftmark.storage.shard_store import ShardStore
 
 ResultT = TypeVar("ResultT")
@@ -35,6 +44,7 @@ MIN_FILE_RAW_BYTES = 128 << 20  # An export ends with the first segment that tak
 _CATCH_UP_TIMEOUT_S = 5.0
 _OPEN_BATCH_TIMEOUT_S = 10.0
 _ABANDONED_BATCH_AGE_US = 60_000_000  # A backup does not wait for an unfinished batch that is older.
+_CONFLICT_MESSAGE = "a load or a stream was storing a batch at the watermark"
 
 
 class SplitRowsRequest(msgspec.Struct, frozen=True):
@@ -67,12 +77,24 @@ class ExportRecordsRequest(msgspec.Struct, frozen=True):
     owner_ids: set[str]  # See `TableSchema.record_owner_ids`.
     location: BackupLocation
     name_prefix: str
+    omitted_batch_ids: set[bytes]  # The files omit those of these batches that are unfinished,
+    min_tick: int  # once the replica has closed this tick.
 
 
 class ExportRecordsResponse(msgspec.Struct, frozen=True):
-    file_name: str | None = None  # None if no file was needed.
-    size_bytes: int = 0
-    abandoned_count: int = 0
+    file_sizes: dict[str, int]  # By name, oldest records first.
+    abandoned_count: int
+    omitted_batch_ids: set[bytes]
+
+
+class ListUnfinishedRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    period: QuietPeriod
+
+
+class ListUnfinishedResponse(msgspec.Struct, frozen=True):
+    records: dict[bytes, OpenRecord]  # By batch key.
+    piece_ticks: dict[bytes, int]  # Of the unreleased pieces up to the watermark, by piece id.
 
 
 class VerifyFilesRequest(msgspec.Struct, frozen=True):
@@ -97,8 +119,26 @@ class RestoreRowsResponse(msgspec.Struct, frozen=True):
 SPLIT_ROWS = Method("split_rows", SplitRowsRequest, list[tuple[str, int, int]])
 EXPORT_ROWS = Method("export_rows", ExportRowsRequest, dict[str, int])  # The size of each file, by name.
 VERIFY_FILES = Method("verify_backup_files", VerifyFilesRequest, list[str])  # An error message for each unusable one.
+LIST_UNFINISHED = Method("list_unfinished_batches", ListUnfinishedRequest, ListUnfinishedResponse)
 EXPORT_RECORDS = Method("export_records", ExportRecordsRequest, ExportRecordsResponse)
 RESTORE_ROWS = Method("restore_rows", RestoreRowsRequest, RestoreRowsResponse)
+
+
+def _select_open_records(state: ShardState, period: QuietPeriod) -> dict[bytes, OpenRecord]:
+    records = state.open_records.items()
+    return {key: each for key, each in records if each.has_key and each.opened_tick <= period.max_opened_tick}
+
+
+def _select_records(records: np.ndarray, owner_tags: np.ndarray, period: QuietPeriod, age_us: int) -> np.ndarray:
+    """Return finished records as a backup holds them. Those of ordinary keys name no table, so all are selected."""
+    records = records[(records["first_tick"] <= period.through_tick) & (records["expiry_age_us"] > age_us)]
+    permanent = records[np.isin(records["expiry_age_us"], owner_tags)]
+    if np.any(permanent["last_tick"] > period.after_tick):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, _CONFLICT_MESSAGE)
+    ordinary = records[records["expiry_age_us"] < MIN_OWNER_TAG]
+    ordinary["expiry_age_us"] -= age_us
+    ordinary["last_tick"][ordinary["last_tick"] > period.through_tick] = ABANDONED_TICK
+    return np.concatenate([permanent, ordinary])
 
 
 class _BackupService:
@@ -157,30 +197,45 @@ class _BackupService:
                 messages.append(error.message)
         return messages
 
+    async def list_unfinished(self, request: ListUnfinishedRequest) -> ListUnfinishedResponse:
+        """After an override, an open record may replace a lost one, whose pieces have another batch id."""
+        period = request.period
+        state, _ = (await self._wait_for_store(request.shard_id, period.max_opened_tick)).open_batch_records()
+        pieces = (*state.stored_pieces.items(), *state.permanent_pieces.items())
+        piece_ticks = {piece_id: each[0] for piece_id, each in pieces if each[0] <= period.through_tick}
+        return ListUnfinishedResponse(
+            {} if state.recovered_age_us else _select_open_records(state, period), piece_ticks
+        )
+
     async def export_records(self, request: ExportRecordsRequest) -> ExportRecordsResponse:
         period = request.period
-        conflict = DraftmarkError(ErrorCode.UNAVAILABLE, "a load or a stream was storing a batch at the watermark")
         abandoned_tick = period.after_tick - _ABANDONED_BATCH_AGE_US
         deadline_s = time.monotonic() + _OPEN_BATCH_TIMEOUT_S
         while True:
-            store = await self._wait_for_store(request.shard_id, period.max_opened_tick)
+            store = await self._wait_for_store(request.shard_id, max(period.max_opened_tick, request.min_tick))
             if not store.has_open_permanent_batch(request.owner_ids, abandoned_tick, period.max_opened_tick):
                 break
             if time.monotonic() > deadline_s:
-                raise conflict
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, _CONFLICT_MESSAGE)
             await asyncio.sleep(0.05)
-        read_records = store.open_permanent_records(request.owner_ids)
+        state, archived_records = store.open_batch_records()
+        open_ids = request.omitted_batch_ids.intersection(each.routing.batch_id for each in state.open_records.values())
+        abandoned = {
+            key: record.to_abandoned()._replace(first_tick=min(record.opened_tick, period.through_tick))
+            for key, record in _select_open_records(state, period).items()
+            if record.table_id in request.owner_ids and record.routing.batch_id not in open_ids
+        }
+        tags = np.array(list(map(compute_owner_tag, request.owner_ids)), np.int64)
 
         def write_records() -> ExportRecordsResponse:
-            records = read_records()
-            records = records[records["first_tick"] <= period.through_tick]
-            if np.any(records["last_tick"] > period.after_tick):
-                raise conflict
-            if len(records) == 0:
-                return ExportRecordsResponse()
-            content = zstandard.ZstdCompressor(write_checksum=True).compress(records.tobytes())
-            name = request.location.write_checksummed_file(request.name_prefix, ".zst", content)
-            return ExportRecordsResponse(name, len(content), int(np.sum(records["last_tick"] == ABANDONED_TICK)))
+            file_sizes, partial_count = {}, 0
+            for part in chain(archived_records, [pack_records(state.finished_records | abandoned)]):
+                if len(records := _select_records(part, tags, period, state.age_us)):
+                    content = zstandard.ZstdCompressor(write_checksum=True).compress(records.tobytes())
+                    name = request.location.write_checksummed_file(request.name_prefix, ".zst", content)
+                    file_sizes[name] = len(content)
+                    partial_count += int(np.sum(records["last_tick"] == ABANDONED_TICK))
+            return ExportRecordsResponse(file_sizes, partial_count, open_ids)
 
         return await self._run_in_thread(write_records)
 
@@ -224,6 +279,7 @@ async def open_backup_service(context: ProcessContext, host: ReplicaHost) -> Asy
     context.rpc_server.register(SPLIT_ROWS, service.split_rows)
     context.rpc_server.register(EXPORT_ROWS, service.export_rows)
     context.rpc_server.register(VERIFY_FILES, service.verify_files)
+    context.rpc_server.register(LIST_UNFINISHED, service.list_unfinished)
     context.rpc_server.register(EXPORT_RECORDS, service.export_records)
     context.rpc_server.register(RESTORE_ROWS, service.restore_rows)
     try:

@@ -14,6 +14,7 @@ import pyarrow.fs
 import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.s3_client import connect_s3
 from draftmark.storage.files import create_directory, sync_directory
 
 TEMPORARY_SUFFIX = ".partial"
@@ -139,4 +140,4 @@ class BackupLocation(msgspec.Struct, frozen=True):
 def _open_file_system(location: BackupLocation) -> pyarrow.fs.FileSystem:
     if location.s3_options is None:
         return pyarrow.fs.LocalFileSystem()
-    return pyarrow.fs.S3FileSystem(**dict(location.s3_options), request_timeout=60)
+    return connect_s3(**dict(location.s3_options))

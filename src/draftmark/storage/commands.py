@@ -11,8 +11,18 @@ from draftmark.sql.aggregation import Predicate
 
 # Earlier formats are subsets. 2 lacks tags from 10 and some trailing fields; 1 also bit-packed runs and compression.
 ENTRY_FORMAT_VERSION = 3
+BATCH_ID_BYTES = 12
 BATCH_KEY_BYTES = 16
 DIGEST_BYTES = 16
+
+
+class RestoredPieces(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The pieces of an unfinished batch whose rows a backup holds, with their routing in its cluster."""
+
+    batch_id: bytes
+    routing_map: bytes  # The coordinator's record.
+    shard_id: int | None
+    pieces: tuple[tuple[int, int, int], ...]  # (chunk index, shard id, tick)
 
 
 class Routing(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -25,6 +35,7 @@ class Routing(msgspec.Struct, frozen=True, array_like=True, gc=False):
     extra_chunk_starts: tuple[int, ...] = ()  # Row indices that divide the chunks that would be too large.
     has_permanent_pieces: bool = False
     original_chunk_row_count: int = 0  # If positive, earlier attempts may have stored pieces of chunks of this size.
+    restored: tuple[RestoredPieces, ...] = ()  # Oldest backup first. A piece omits the rows of earlier backups.
 
     def adopt_chunks(self, proposal: "Routing") -> "Routing":
         """For a routing of format 2 or earlier, whose chunks were not measured and may exceed a log entry."""
@@ -128,7 +139,10 @@ class PurgeRows(_TaggedStruct, frozen=True, tag=8):
 
 
 class ImportRecords(_TaggedStruct, frozen=True, tag=9):
-    """On the home shard: add finished batch records from a backup, in the layout of `batch_archive`."""
+    """On the home shard: add finished batch records from a backup, in the layout of `batch_archive`.
+
+    The expiry of a record that is not permanent counts from now.
+    """
 
     records: bytes
 

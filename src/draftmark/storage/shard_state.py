@@ -73,8 +73,13 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     truncated_tick: int = 0  # A retry stores the pieces up to this tick again.
     table_id: str = ""  # Empty in format 2 and earlier.
 
+    @property
+    def has_key(self) -> bool:
+        return any(self.digest)
+
     def to_abandoned(self) -> "FinishedRecord":
-        return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, compute_owner_tag(self.table_id))
+        expiry_age_us = compute_owner_tag(self.table_id) if self.is_permanent else self.expiry_age_us
+        return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, expiry_age_us)
 
 
 class FinishedRecord(NamedTuple):
@@ -175,6 +180,8 @@ class ShardState(msgspec.Struct):
         """A key has several records if it was used again after TRUNCATE; the latest one counts."""
         for key, *fields in PACKED_RECORD.iter_unpack(command.records):
             record = FinishedRecord(*fields)
+            if record.expiry_age_us < MIN_OWNER_TAG:
+                record = record._replace(expiry_age_us=self.age_us + record.expiry_age_us)
             if record.first_tick >= self.finished_records.get(key, record).first_tick:
                 self.finished_records[key] = record
 

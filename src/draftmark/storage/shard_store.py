@@ -5,7 +5,6 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -18,7 +17,7 @@ from draftmark.scan.predicates import collect_columns, match_rows, order_conjunc
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
-from draftmark.storage.batch_archive import BatchArchive, pack_records
+from draftmark.storage.batch_archive import BatchArchive
 from draftmark.storage.checkpoints import (
     SNAPSHOT_MANIFEST_SUFFIX,
     Checkpoint,
@@ -45,7 +44,7 @@ from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState, compute_owner_tag
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
@@ -230,18 +229,14 @@ class ShardStore:
         records = (record for record in self._state.open_records.values() if record.table_id in owner_ids)
         return any(record.is_permanent and after_tick < record.opened_tick <= through_tick for record in records)
 
-    def open_permanent_records(self, owner_ids: Collection[str]) -> Callable[[], np.ndarray]:
-        """Return a function that reads, in any thread, the records of permanent batches. An open one is abandoned."""
-        opened = {key: each.to_abandoned() for key, each in self._state.open_records.items() if each.is_permanent}
-        recent, archives = self._state.finished_records | opened, self._checkpoint.archives
+    def open_batch_records(self) -> tuple[ShardState, Iterator[np.ndarray]]:
+        """Return a copy of the state, and the records of each archive, oldest first, which any thread may read."""
 
-        def read_records() -> np.ndarray:
-            tags = np.array([compute_owner_tag(owner_id) for owner_id in owner_ids], np.int64)
-            parts = chain([pack_records(recent)], (archive.read_records() for archive in archives))
+        def read_archives(archives: list[BatchArchive]) -> Iterator[np.ndarray]:
             with self._detect_damage():
-                return np.concatenate([records[np.isin(records["expiry_age_us"], tags)] for records in parts])
+                yield from (archive.read_records() for archive in archives)
 
-        return read_records
+        return self._state.copy_state(), read_archives(self._checkpoint.archives)
 
     def describe_segments(self, table_id: str) -> SegmentStatistics:
         blocks = self._buffers[table_id].unflushed if table_id in self._buffers else []

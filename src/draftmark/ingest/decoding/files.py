@@ -1,5 +1,6 @@
 """Local files, read block by block so that memory does not grow with their size."""
 
+import re
 from collections.abc import Callable, Iterator, Mapping
 from itertools import combinations
 from pathlib import Path
@@ -17,7 +18,7 @@ from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import find_excluded_names, match_columns, spell_name
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.paths import detect_compression, parse_partitions
+from draftmark.ingest.decoding.paths import detect_compression, open_decompressed, parse_partitions
 from draftmark.ingest.decoding.sequence import Result, convert_blocks
 from draftmark.schema import TableSchema
 
@@ -61,7 +62,7 @@ class InputFile:
             notation.single_column_delimiter = "tab"
 
     def _open_stream(self) -> pa.NativeFile:
-        stream = pa.input_stream(str(self.path), compression=self._compression)
+        stream = open_decompressed(self.path)
         return pa.transcoding_input_stream(stream, self.notation.encoding, "utf-8")
 
     def read_blocks(self, schema: TableSchema | None) -> Iterator[NumberedRows]:
@@ -84,7 +85,7 @@ class InputFile:
 
     def _read_parquet(self, schema: TableSchema | None) -> Iterator[NumberedRows]:
         row_count = 0
-        with pa.OSFile(str(self.path)) as source:
+        with pa.OSFile(bytes(self.path)) as source:
             for block in read_parquet_file(source):
                 names = block.column_names
                 excluded = find_excluded_names(names, schema, self.notation)
@@ -94,6 +95,8 @@ class InputFile:
                 row_count += block.num_rows
 
     def _add_partition(self, rows: pa.Table, name: str, value: str | None, schema: TableSchema | None) -> pa.Table:
+        if re.search("[\ud800-\udfff\ufffd]", f"{name}{value}"):
+            raise make_input_error(f"the directory name {name}={value} is not UTF-8, once percent-decoded; rename it")
         values = pa.repeat(pa.scalar(value, pa.string()), rows.num_rows)
         field = create_text_field(name, TextKind.DIRECTORY_NAME)
         own_names = [item for item in rows.column_names if spell_name(item) == spell_name(name)][:1]
@@ -137,7 +140,7 @@ class InputFile:
             for size in range(len(values) + 1)
             for choice in combinations(values, size)
         }
-        with pa.input_stream(str(self.path), compression=self._compression) as stream:
+        with open_decompressed(self.path) as stream:
             while block := stream.read(1 << 20):
                 for digest in digests.values():
                     digest.update(block)

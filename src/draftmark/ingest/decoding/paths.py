@@ -55,9 +55,13 @@ def _is_empty(path: Path) -> bool:
     if not path.stat().st_size:
         return True
     # Validation names a file that cannot be read.
-    with suppress(OSError), pa.input_stream(str(path), compression=detect_compression(path)) as stream:
+    with suppress(OSError), open_decompressed(path) as stream:
         return not stream.read(1)
     return False
+
+
+def open_decompressed(path: Path) -> pa.NativeFile:
+    return pa.input_stream(pa.OSFile(bytes(path)), compression=detect_compression(path))
 
 
 def detect_compression(path: Path) -> str | None:

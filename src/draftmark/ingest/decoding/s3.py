@@ -11,6 +11,7 @@ import pyarrow.fs
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.paths import list_table_logs
+from draftmark.s3_client import connect_s3
 
 S3_SCHEME = "s3://"
 
@@ -22,7 +23,7 @@ def download_objects(url: str, directory: Path) -> str:
     if not prefix or ".." in parts:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "expected s3://BUCKET/PATH, without '..' or a glob in BUCKET")
     pattern = "/".join(parts).replace("**/", "*")
-    file_system = pyarrow.fs.S3FileSystem(endpoint_override=os.environ.get("AWS_ENDPOINT_URL"))
+    file_system = connect_s3(endpoint_override=os.environ.get("AWS_ENDPOINT_URL"))
     entries = [file_system.get_file_info(prefix)]
     if entries[0].type == pyarrow.fs.FileType.Directory:
         entries = file_system.get_file_info(pyarrow.fs.FileSelector(prefix, recursive=True))
