@@ -13,6 +13,9 @@ an only copy with a damaged file exits. So the record lists the displaced voters
 and a source that turns out to be empty does not take over. [Damaged sources](bug-damaged-only-copy-acknowledges.md) lose
 only their damaged files.
 
+Comparing log positions alone accepted a damaged source that was one empty tick ahead of an undamaged copy, and lost its file. For
+such a source the command compares rows: its later entries must have more than its damaged file.
+
 **Cost.** One more field in epoch records. To restart a shard empty, all of its voters must run.
 
 **Test.** `tests/replication/test_shard_recovery.py`.

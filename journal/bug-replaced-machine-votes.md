@@ -21,7 +21,7 @@ Refusing such a directory for good would lock out a disk after one start without
 **Cost.** Each node start is a coordinator write, so it waits while etcd refuses writes. A start on an old copy of a disk
 takes 3 s longer. Node records have two more fields, and each message has five more values.
 
-**Open.** In the independent test of this fix, a replacement that was paused for 12 s was displaced by the restarted old
-machine, and exited. No row was lost. A paused process cannot be told from a stopped one.
+A replacement that is paused for 3 s cannot be told from a stopped one, so the restarted old machine displaces it. Its directory
+is then [known to be old](bug-old-directory-votes.md).
 
 **Test.** `tests/replication/test_replaced_node.py`.

@@ -1,12 +1,13 @@
 """A node is started on an empty directory while its earlier process still runs."""
 
 import asyncio
+import shutil
 
 import pytest
 
 from draftmark.controller.election import run_controller_election
 from draftmark.coordinator.records import CONTROLLER_KEY
-from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import RpcClient
@@ -94,13 +95,48 @@ async def test_replaced_directory_is_refused_only_while_its_replacement_runs(clu
     await cluster.verify_replicas()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each process must write its registration")
+@pytest.mark.parametrize("is_replaced", [True, False])
 @with_cluster
-async def test_node_restarts_while_the_coordinator_refuses_writes(cluster, monkeypatch):
-    async def refuse_write(*_):
-        raise DraftmarkError(ErrorCode.UNAVAILABLE, "database space exceeded")
-
+async def test_old_directory_and_a_lost_disk_elect_no_primary_without_acknowledged_rows(cluster, is_replaced):
     await cluster.create_shard("abc")
+    await wait_until(lambda: cluster.record.primary == "a")
+    await cluster.write_rows()
     await cluster.stop_nodes("c")
-    monkeypatch.setattr(cluster.coordinator, "commit_transaction", refuse_write)
-    await asyncio.wait_for(cluster.start_nodes("c"), 5)
+    path = cluster.directory / "c"
+    old_path = (shutil.move if is_replaced else shutil.copytree)(path, cluster.directory / "old")
+    await cluster.start_nodes("c")
+    await cluster.wait_for_replication()
+    await cluster.stop_nodes("b")
+    await cluster.write_rows()
+    await cluster.stop_nodes("a", "c")
+    shutil.rmtree(cluster.directory / "a")
+    cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", old_path))
+    await wait_until(lambda: "c" in cluster.hosts)
+    await cluster.start_nodes("a", "b")
+    with pytest.raises(DraftmarkError):
+        await cluster.client.call_primary(0, CLOSE_TICK, CloseTickRequest(0, 1, 1), 4.0)
+    await cluster.stop_nodes("c")
+    await cluster.start_nodes("c")
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_start_of_all_nodes_without_their_disks_needs_no_override(cluster):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    await cluster.stop_nodes(*"abc")
+    for parent_path in (cluster.directory / "unmounted", cluster.directory):
+        await cluster.stop_nodes(*cluster.tasks)
+        cluster.tasks |= {key: asyncio.create_task(cluster.run_node(key, parent_path / key)) for key in "abc"}
+        await wait_until(lambda: sum(0 in host.stores for host in cluster.hosts.values()) == 3)
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_node_stops_if_it_can_no_longer_answer_probes(cluster, monkeypatch):
+    async def fail(_):
+        raise RuntimeError("probe failure")
+
+    monkeypatch.setattr("draftmark.node.replica_host.answer_probes", fail)
+    with pytest.raises(RuntimeError, match="probe failure"):
+        await asyncio.wait_for(cluster.run_node("a", cluster.directory / "a"), 30)

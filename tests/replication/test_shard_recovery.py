@@ -7,11 +7,16 @@ from msgspec.structs import replace
 
 from draftmark.cluster.rebuild import SKIPPED_EPOCH_COUNT
 from draftmark.cluster.shard_recovery import recover_shard
+from draftmark.controller import deletions
 from draftmark.coordinator.base import INCARNATION_KEY
+from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.errors import DraftmarkError
+from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.node.data_directory import DataDirectory
-from tests.replication.local_cluster import wait_until, with_cluster
-from tests.replication.test_replica_host import wait_for_problems, write_epoch_record
+from draftmark.sql.aggregation import And
+from draftmark.storage.commands import AddTombstone, encode_entry
+from tests.replication.local_cluster import SCHEMA, wait_until, with_cluster
+from tests.replication.test_replica_host import flip_byte, list_store_files, wait_for_problems, write_epoch_record
 
 
 async def stop_and_erase_nodes(cluster, erased_ids):
@@ -60,6 +65,79 @@ async def test_source_that_is_behind_is_refused(cluster):
     await cluster.stop_nodes("a", "b")
     await cluster.start_nodes("b", "c")
     await expect_refusal(cluster, "c", "b has a more complete copy")
+
+
+@pytest.mark.parametrize("later_row_count", [0, 100, 2000])
+@with_cluster
+async def test_damaged_source_is_accepted_only_if_it_keeps_more_rows(cluster, later_row_count):
+    await cluster.create_shard("abc")
+    await cluster.write_rows(1000)
+    await cluster.verify_replicas()
+    await cluster.hosts["b"]._replicas[0].refresh_checkpoint()
+    log = cluster.hosts["c"]._replicas[0].state.log
+    await wait_until(lambda: log.durable_index == log.last_index)
+    await cluster.stop_nodes("c")
+    await (cluster.write_rows(later_row_count) if later_row_count else cluster.close_tick())
+    await cluster.stop_nodes("a", "b")
+    flip_byte(list_store_files(cluster.directory / "b")[0], 100)
+    await cluster.start_nodes("b", "c")
+    if later_row_count > 1000:
+        await recover_shard(cluster.context, 0, "b")
+        del cluster.acknowledged_values[0]
+    else:
+        await expect_refusal(cluster, "b", "no more rows than c")
+        await recover_shard(cluster.context, 0, "c")
+        del cluster.acknowledged_values[1:]
+    await cluster.start_nodes("a")
+    await cluster.verify_replicas()
+
+
+@pytest.mark.parametrize("is_follower_restarted", [False, True])
+@with_cluster
+async def test_no_replica_replays_the_rows_of_a_file_that_the_source_has_lost(cluster, is_follower_restarted):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+    await cluster.hosts["a"]._replicas[0].refresh_checkpoint()
+    await cluster.stop_nodes(*"abc")
+    await stop_and_erase_nodes(cluster, "c")
+    flip_byte(list_store_files(cluster.directory / "a")[0], 100)
+    del cluster.acknowledged_values[0]
+    await recover_shard(cluster.context, 0, "a")
+    await cluster.start_nodes("a")
+    await cluster.write_rows()
+    await cluster.stop_nodes("a")
+    if is_follower_restarted:
+        await cluster.start_nodes("b")
+        await cluster.stop_nodes("b")
+    await cluster.start_nodes(*"abc")
+    await cluster.verify_replicas()
+
+
+@pytest.mark.parametrize(("has_deletion", "is_archived"), [(False, False), (True, False), (False, True)])
+@with_cluster
+async def test_source_is_refused_if_it_lacks_an_unrecorded_deletion(cluster, monkeypatch, has_deletion, is_archived):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    tick = await cluster.close_tick()
+    for number in (1, 2):
+        schema = replace(SCHEMA, deletion_count=number)
+        entry = encode_entry([AddTombstone(schema, 0, tick, And())])
+        writes = {deletions.get_deletion_key(SCHEMA.table_id, number): entry}
+        await cluster.coordinator.commit_transaction({}, writes | {get_table_key(SCHEMA.name): encode_record(schema)})
+        if has_deletion and number == 1:
+            await cluster.client.call_primary(0, WRITE, WriteRequest(0, entry), 60.0)
+    if not is_archived:
+        monkeypatch.setattr(deletions, "MAX_ARCHIVE_BYTES", 0)
+    await deletions.archive_records(cluster.coordinator, SCHEMA.table_id, 1)
+    await cluster.stop_nodes(*"abc")
+    await stop_and_erase_nodes(cluster, "bc")
+    if not is_archived:
+        await expect_refusal(cluster, "a", "is stopped, and may lack deletions")
+    await cluster.start_nodes("a")
+    if is_refused := not (has_deletion or is_archived):
+        await expect_refusal(cluster, "a", 'lacks deletions .* 1 of table "numbers"')
+    await recover_shard(cluster.context, 0, "a", accepts_deleted_rows=is_refused)
 
 
 @pytest.mark.parametrize("is_source_started", [False, True])

@@ -53,7 +53,7 @@ def test_missed_deletions_stay_in_effect(tmp_path, monkeypatch, deletion_count, 
 
     async def scenario(cluster):
         async def are_records_pruned():
-            return len(await cluster.coordinator.list_keys(DELETIONS_PREFIX)) <= 2
+            return sum(key[-1].isdigit() for key in await cluster.coordinator.list_keys(DELETIONS_PREFIX)) <= 2
 
         schema = await cluster.create_table()
         await cluster.insert_rows(schema, 1000)
@@ -77,7 +77,6 @@ def test_missed_deletions_stay_in_effect(tmp_path, monkeypatch, deletion_count, 
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records of earlier deletions are pruned")
 def test_deletions_stay_in_effect_on_a_restored_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(deletions, "MAX_DELETION_RECORD_COUNT", 2)
     monkeypatch.setattr(deletions, "PRUNE_INTERVAL_S", 0.1)

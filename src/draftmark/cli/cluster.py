@@ -162,8 +162,14 @@ def remove_node(config: ProcessConfig, directory: Path | None, node_id: str) -> 
 @click.argument("shard_id", type=int)
 @click.option("--from-node", required=True, help="The replica whose data becomes the shard's data.")
 @click.option("--accept-data-loss", is_flag=True, help="Confirm that rows missing on that replica are lost.")
+@click.option("--accept-deleted-rows", is_flag=True, help="Accept a copy that is too old to be told of every deletion.")
 def recover_shard(
-    config: ProcessConfig, directory: Path | None, shard_id: int, from_node: str, accept_data_loss: bool
+    config: ProcessConfig,
+    directory: Path | None,
+    shard_id: int,
+    from_node: str,
+    accept_data_loss: bool,
+    accept_deleted_rows: bool,
 ) -> None:
     """Restart a shard that has permanently lost its quorum from one remaining replica."""
     if not accept_data_loss:
@@ -174,7 +180,9 @@ def recover_shard(
             condition = "intact" if is_intact else "not intact"
             click.echo(f"{node_id}: epoch {copy.last.epoch}, index {copy.last.log_index}, {condition}")
         raise click.UsageError(f"acknowledged rows that {from_node} lacks will be lost; pass --accept-data-loss")
-    _run_with_context(config, lambda context: shard_recovery.recover_shard(context, shard_id, from_node))
+    _run_with_context(
+        config, lambda context: shard_recovery.recover_shard(context, shard_id, from_node, accept_deleted_rows)
+    )
     click.echo(f"Shard {shard_id} is recovering from {from_node}.")
 
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+
+import zstandard
 
 from draftmark.coordinator.base import Coordinator, Entry, delete_keys
 from draftmark.coordinator.context import ProcessContext
@@ -12,7 +14,7 @@ from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import survey_nodes
 from draftmark.schema import TableSchema
-from draftmark.storage.commands import AddTombstone, Applied, decode_entry, decode_results
+from draftmark.storage.commands import AddTombstone, Applied, decode_entry, decode_results, encode_entry
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -20,6 +22,8 @@ logger = logging.getLogger(__name__)
 MAX_DELETION_RECORD_COUNT = 100  # In progress, per table. So every earlier deletion has reached all shards.
 PRUNE_INTERVAL_S = 60.0
 MAX_DELETION_RECORD_BYTES = 256 << 10
+MAX_ARCHIVE_BYTES = 8 << 20  # Per table, before compression. Afterwards it has at most MAX_DELETION_RECORD_BYTES.
+_ARCHIVE_SUFFIX = "/archive"  # Of the key with a table's earlier records, as one compressed log entry.
 _WRITE_TIMEOUT_S = 10.0
 
 
@@ -34,18 +38,49 @@ async def read_deletion_record(coordinator: Coordinator, table_id: str, number: 
     return entry or await coordinator.read_entry(get_deletion_key(table_id, number % MAX_DELETION_RECORD_COUNT))
 
 
-async def read_tombstones(coordinator: Coordinator, prefix: str = DELETIONS_PREFIX) -> dict[str, AddTombstone]:
-    """Return the records by key."""
+async def read_tombstones(coordinator: Coordinator) -> list[AddTombstone]:
+    """Return the recorded and archived tombstones of all tables, by ascending number."""
+    records = await asyncio.to_thread(_decode_records, await coordinator.read_prefix(DELETIONS_PREFIX))
+    return sorted((each for tombstones in records.values() for each in tombstones), key=lambda each: each.number)
+
+
+def _decode_records(entries: Mapping[str, Entry]) -> dict[str, list[AddTombstone]]:
     return {
-        key: command
-        for key, entry in (await coordinator.read_prefix(prefix)).items()
-        for command in decode_entry(entry.value)
-        if isinstance(command, AddTombstone)
+        key: [
+            command
+            for command in decode_entry(zstandard.decompress(value) if key.endswith(_ARCHIVE_SUFFIX) else value)
+            if isinstance(command, AddTombstone)
+        ]
+        for key, (value, _) in entries.items()
     }
 
 
+def _encode_archive(tombstones: list[AddTombstone]) -> bytes:
+    """Omit the first of `tombstones` until the others fit."""
+    while True:
+        archive = zstandard.compress(entry := encode_entry([*tombstones]))
+        if not tombstones or (len(entry) <= MAX_ARCHIVE_BYTES and len(archive) <= MAX_DELETION_RECORD_BYTES):
+            return archive
+        tombstones = tombstones[len(tombstones) // 8 + 1 :]
+
+
+async def archive_records(coordinator: Coordinator, table_id: str, through_number: int) -> None:
+    archive_key = DELETIONS_PREFIX + table_id + _ARCHIVE_SUFFIX
+    entries = await coordinator.read_prefix(f"{DELETIONS_PREFIX}{table_id}/")
+    records = await asyncio.to_thread(_decode_records, entries)
+    by_number = {each.number: each for each in records.pop(archive_key, [])}
+    archived = {key: each for key, (each,) in records.items() if each.number <= through_number}
+    if archived:
+        by_number |= {each.number: each for each in archived.values()}
+        archive = await asyncio.to_thread(_encode_archive, [by_number[number] for number in sorted(by_number)])
+        expected = {archive_key: entries[archive_key].revision if archive_key in entries else 0}
+        if await coordinator.commit_transaction(expected, {archive_key: archive}) is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"key {archive_key!r} changed")
+        await delete_keys(coordinator, list(archived))
+
+
 async def prune_deletion_records(context: ProcessContext) -> None:
-    """Keep each record until every replica has it, since `recover-shard` from one that lacks it must deliver it."""
+    """Archive the records that every replica has. `recover-shard` from a copy that lacks one must deliver it."""
     topology, pruned_numbers = context.topology, dict[str, int]()
     while True:
         numbers = {
@@ -60,8 +95,7 @@ async def prune_deletion_records(context: ProcessContext) -> None:
             await asyncio.sleep(PRUNE_INTERVAL_S if shard_ids else 0)
         try:
             for table_id, number in numbers.items():
-                records = await read_tombstones(context.coordinator, f"{DELETIONS_PREFIX}{table_id}/")
-                await delete_keys(context.coordinator, [key for key, each in records.items() if each.number <= number])
+                await archive_records(context.coordinator, table_id, number)
                 pruned_numbers[table_id] = number
         except DraftmarkError as error:
             logger.warning("pruning the deletion records will be retried: %s", error)

@@ -122,14 +122,25 @@ def _enable_detours(context: ProcessContext) -> None:
         detours.serve_forwarding(context.rpc_server, lambda address: topology.find_node(address) is not None)
 
 
-async def write_node_record(context: ProcessContext, rebuild_count: int = 0) -> None:
+async def write_node_record(
+    context: ProcessContext, rebuild_count: int = 0, activation: Registration = NO_REGISTRATION
+) -> None:
     """Write this node's NodeRecord with a new registration, once per process. Retries while unavailable."""
     config, topology = context.node_config, context.topology
     key = get_node_key(config.node_id)
     while context.registration == NO_REGISTRATION:
         existing, registration = topology.nodes.get(config.node_id), (rebuild_count, topology.revision + 1)
         is_draining = bool(existing and existing.is_draining)
-        record = NodeRecord(config.node_id, config.host_id, context.address, is_draining, config.zone, registration)
+        activation = max(activation, existing.activation) if existing else activation
+        record = NodeRecord(
+            config.node_id,
+            config.host_id,
+            context.address,
+            is_draining,
+            config.zone,
+            registration,
+            activation=activation,
+        )
         try:
             if await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)}):
                 context.registration = registration

@@ -20,7 +20,7 @@ from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-# What a node's disk says about the coordinator. An empty directory has "none" until its node has seen an acceptance.
+# What a node's disk says about the coordinator. An empty or old one has "none" until it has seen an acceptance.
 Evidence = Literal["none", "own_writes", "sufficient"]
 # Each takes the caller's incarnation. A node serves them once it has compared the coordinator with its disk.
 ACCEPT_COORDINATOR = Method("accept_coordinator", bytes, str)  # Returns Evidence.

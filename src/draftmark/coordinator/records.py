@@ -62,6 +62,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     zone: str = ""  # Empty if the host is a zone of its own.
     registration: Registration = NO_REGISTRATION  # See node/registration.py.
     is_probed: bool = False  # Set by a process with a replaced directory, and cleared by the registered one if it runs.
+    activation: Registration = NO_REGISTRATION  # A directory with an earlier one may lack acknowledged entries.
 
 
 class ShardRecord(msgspec.Struct, frozen=True):

@@ -31,6 +31,7 @@ from draftmark.coordinator.records import (
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
+from draftmark.node.registration import is_directory_current
 from draftmark.rpc import Empty
 from draftmark.storage.files import run_disk_io, write_file_atomically
 from draftmark.tasks import Signal, cancel_tasks
@@ -249,8 +250,11 @@ async def store_node_records(context: ProcessContext) -> None:
                     await has_other_nodes.wait()
 
 
-@contextlib.asynccontextmanager
-async def open_copy_service(context: ProcessContext, directory: DataDirectory) -> AsyncIterator[_CopyService]:
+def register_acceptance_service(context: ProcessContext, directory: DataDirectory) -> None:
+    """Call it once the coordinator has been compared with `directory`."""
+    is_verified = directory.read_identity() is not None and not directory.unverified_path.exists()
+    has_own_writes = is_verified and is_directory_current(context, directory)
+
     async def accept_coordinator(incarnation: bytes) -> Evidence:
         require_incarnation(context.coordinator, incarnation)
         await context.coordinator.read_entry(INCARNATION_KEY)  # The fence compares the revision.
@@ -259,11 +263,15 @@ async def open_copy_service(context: ProcessContext, directory: DataDirectory) -
             epoch.generation and epoch.members == (context.process_name,) for epoch in context.topology.epochs.values()
         ):
             return "sufficient"
-        return "none" if context.topology.shards and directory.unverified_path.exists() else "own_writes"
+        return "own_writes" if has_own_writes or not context.topology.shards else "none"
 
-    incarnation = await wait_for_incarnation(context.coordinator)
-    service = _CopyService(context, directory.coordinator_copy_path)
     context.rpc_server.register(ACCEPT_COORDINATOR, accept_coordinator)
+
+
+@contextlib.asynccontextmanager
+async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterator[_CopyService]:
+    incarnation = await wait_for_incarnation(context.coordinator)
+    service = _CopyService(context, path)
     context.rpc_server.register(UPDATE_COPY, service.update_copy)
     context.rpc_server.register(COPY_VIEW, _ViewFile(context, incarnation).store_view)
     try:

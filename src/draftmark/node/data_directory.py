@@ -97,7 +97,7 @@ class DataDirectory:
         self.wal_path = path / "wal"
         self.shard_records_path = path / "shard-records.json"
         self.coordinator_copy_path = path / "coordinator-copy.sqlite"
-        self.unverified_path = path / "unverified"  # From an empty start until the coordinator has been accepted.
+        self.unverified_path = path / "unverified"  # In an empty or old directory, until the coordinator is accepted.
         self._identity_path = path / "identity.json"
         self._shards_path = path / "shards"
 
@@ -123,13 +123,16 @@ class DataDirectory:
         """Refuse a directory of another node, cluster or format version. Write the cookie if it is absent."""
         expected = Identity(FORMAT_VERSION, cluster_id, node_id)
         if (actual := self.read_identity()) is None:
-            self.mark_replicas_damaged()
-            write_file_atomically(self.unverified_path, b"")
+            self.mark_outdated()
             write_file_atomically(self._identity_path, msgspec.json.encode(expected))
         elif actual != expected:
             raise DraftmarkError(
                 ErrorCode.INVALID_REQUEST, f"data_directory {self.path} belongs to {actual}, expected {expected}"
             )
+
+    def mark_outdated(self) -> None:
+        self.mark_replicas_damaged()
+        write_file_atomically(self.unverified_path, b"")
 
     def mark_verified(self) -> None:
         if self.unverified_path.exists():

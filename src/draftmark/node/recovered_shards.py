@@ -33,7 +33,10 @@ async def catch_up_source(context: ProcessContext, hosted: HostedReplica, store:
     if store.closed_tick >= recovered_tick:
         return
     await record_lost_ticks(context.topology, LostTicks(hosted.shard_id, store.closed_tick, recovered_tick))
-    tombstones = list((await read_tombstones(context.coordinator)).values())
+    tombstones = await read_tombstones(context.coordinator)
+    schemas = {each.schema.table_id: each.schema for each in tombstones}
+    purged_counts = {table_id: store.get_table_state(schema).purged_count for table_id, schema in schemas.items()}
+    tombstones = [each for each in tombstones if each.number > purged_counts[each.schema.table_id]]
     for start in range(0, len(tombstones), _TOMBSTONES_PER_ENTRY):
         await hosted.propose(encode_entry([*tombstones[start : start + _TOMBSTONES_PER_ENTRY]]))
     await hosted.propose(encode_entry([CloseTick(recovered_tick, is_recovery=True)]))

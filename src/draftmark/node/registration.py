@@ -3,11 +3,16 @@
 Each process registers before it opens its replicas, and its peers ignore every earlier registration of that node id.
 A primary learns of a replacement from its first message, and so before it has caught it up. A candidate has read all
 registrations that precede its epoch, and a process that registers later refuses earlier epochs by itself.
+
+Before a process acknowledges an entry, it writes a new activation to its directory and then to its record. So a
+directory with an earlier activation is known to be old, and its replicas count as damaged until they have caught up.
 """
 
 import asyncio
 import logging
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from draftmark.coordinator.context import ProcessContext, write_node_record
@@ -18,6 +23,7 @@ from draftmark.storage.files import run_disk_io, write_file_atomically
 
 logger = logging.getLogger(__name__)
 
+_ACTIVATION_NAME = "activation.json"
 _PROBE_TIMEOUT_S = 3.0
 _RETRY_DELAY_S = 0.5
 
@@ -43,9 +49,46 @@ class RegistrationFence:
             raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"another process has registered as {node_id}")
 
 
+class Activator:
+    """An old or empty directory is activated only on demand, so that a start without the disk does not outdate that."""
+
+    def __init__(self, context: ProcessContext, directory: DataDirectory, is_active: bool) -> None:
+        self._context = context
+        self._directory = directory
+        self._is_active = is_active
+        self._is_requested = asyncio.Event()
+
+    def request_activation(self) -> bool:
+        """Return whether the replicas may acknowledge entries."""
+        self._is_requested.set()
+        return self._is_active
+
+    async def activate_on_request(self) -> None:
+        if not self._is_active:
+            await self._is_requested.wait()
+            registration = self._context.registration
+            await _write_activation(self._directory, registration)
+            await _update_record(self._context, registration, activation=registration)
+            self._is_active = True
+
+
+def is_directory_current(context: ProcessContext, directory: DataDirectory) -> bool:
+    """Return False if this node may have acknowledged entries from another directory, or a later state of this one."""
+    try:
+        activation = msgspec.json.decode((directory.path / _ACTIVATION_NAME).read_bytes(), type=Registration)
+    except (FileNotFoundError, ValueError):
+        activation = NO_REGISTRATION
+    node = context.topology.nodes.get(context.process_name)
+    return node is None or activation >= node.activation
+
+
+async def _write_activation(directory: DataDirectory, activation: Registration) -> None:
+    await run_disk_io(write_file_atomically, directory.path / _ACTIVATION_NAME, encode_record(activation))
+
+
 async def register_directory(
     context: ProcessContext, directory: DataDirectory, rebuild_count: int, is_empty: bool
-) -> None:
+) -> Activator:
     """Register this process. A directory that has been replaced is refused while its replacement runs."""
     existing, path = context.topology.nodes.get(context.process_name), directory.path / "registration.json"
     if existing and existing.registration != NO_REGISTRATION and not is_empty:
@@ -56,8 +99,15 @@ async def register_directory(
                 f"data_directory {directory.path} has been replaced by the process that runs as {existing.node_id} at "
                 f"{existing.address}; to use this directory again, stop that process first",
             )
-    await write_node_record(context, rebuild_count)
+    activation = NO_REGISTRATION
+    if is_current := is_directory_current(context, directory) and not (is_empty and existing):
+        await _write_activation(directory, activation := (rebuild_count, context.topology.revision + 1))
+    else:
+        logger.warning("data_directory %s is empty or old, so its replicas must catch up", directory.path)
+        await run_disk_io(directory.mark_outdated)
+    await write_node_record(context, rebuild_count, activation)
     await run_disk_io(write_file_atomically, path, encode_record(context.registration))
+    return Activator(context, directory, is_current)
 
 
 async def answer_probes(context: ProcessContext) -> None:
@@ -65,25 +115,26 @@ async def answer_probes(context: ProcessContext) -> None:
     context.topology.add_listener(has_changed.set)
     while True:
         has_changed.clear()
-        await _write_probe_flag(context, context.registration, False)
+        await _update_record(context, context.registration, is_probed=False)
         await has_changed.wait()
 
 
 async def _probe_registered_process(context: ProcessContext) -> bool:
     """Return whether it runs. The probe goes through the coordinator, because both may advertise the same address."""
     nodes, node_id = context.topology.nodes, context.process_name
-    await _write_probe_flag(context, nodes[node_id].registration, True)
+    await _update_record(context, nodes[node_id].registration, is_probed=True)
     await asyncio.sleep(_PROBE_TIMEOUT_S)
     return node_id in nodes and not nodes[node_id].is_probed
 
 
-async def _write_probe_flag(context: ProcessContext, registration: Registration, is_probed: bool) -> None:
+async def _update_record(context: ProcessContext, registration: Registration, **changes: Any) -> None:
     topology, node_id = context.topology, context.process_name
     key = get_node_key(node_id)
-    while (node := topology.nodes.get(node_id)) and node.registration == registration and node.is_probed != is_probed:
-        record = encode_record(replace(node, is_probed=is_probed))
+    while (node := topology.nodes.get(node_id)) and node.registration == registration:
+        if (record := replace(node, **changes)) == node:
+            return
         try:
-            await topology.commit_transaction({key: topology.get_revision(key)}, {key: record})
+            await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)})
         except DraftmarkError as error:
             if not error.retryable:
                 raise

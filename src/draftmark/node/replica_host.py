@@ -20,12 +20,13 @@ from draftmark.node.data_directory import DataDirectory
 from draftmark.node.hosted_replica import HostedReplica, NodeResources
 from draftmark.node.joining import create_or_join_cluster
 from draftmark.node.recovered_shards import catch_up_source, repeat_lost_overrides
-from draftmark.node.registration import RegistrationFence, answer_probes, register_directory
-from draftmark.node.replica_storage import DamagedStoreError, open_replica_storage, read_last_position
+from draftmark.node.registration import Activator, RegistrationFence, answer_probes, register_directory
+from draftmark.node.replica_storage import DamagedStoreError, open_replica_storage, read_contents, read_last_position
 from draftmark.node.snapshots import SnapshotServer
 from draftmark.replication import methods, settings
 from draftmark.replication.follower import build_poll_reply
-from draftmark.replication.methods import Envelope, NodeReport, ReplicaStatus, ShardCopy
+from draftmark.replication.messages import Poll, PollReply
+from draftmark.replication.methods import CopyContents, Envelope, NodeReport, ReplicaStatus, ShardCopy
 from draftmark.replication.override import is_override_source
 from draftmark.replication.quorum import compute_write_quorum
 from draftmark.replication.state import ReplicaState
@@ -58,13 +59,16 @@ class _ClosedReplica:
 
 
 class ReplicaHost:
-    def __init__(self, node: NodeResources, directory: DataDirectory, record_file: ShardRecordFile) -> None:
+    def __init__(
+        self, node: NodeResources, directory: DataDirectory, record_file: ShardRecordFile, activator: Activator
+    ) -> None:
         self.stores: dict[int, ShardStore] = {}
         self._node = node
         self._node_id = node.context.node_config.node_id
         self._topology = node.context.topology
         self._directory = directory
         self._record_file = record_file
+        self._activator = activator
         self._replicas: dict[int, HostedReplica] = {}
         self._closed: dict[int, _ClosedReplica] = {}
         self._damaged_since_s: dict[int, float] = {}
@@ -90,6 +94,8 @@ class ReplicaHost:
         After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
         """
         hosted = self._get_replica(shard_id)
+        if hosted.replica.primary is not None and not self._activator.request_activation():
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{self._node_id} is activating its data directory")
         if (store := self.stores[shard_id]).closed_tick < hosted.state.record.recovered_tick:
             async with self._catch_up_locks[shard_id]:
                 await catch_up_source(self._node.context, hosted, store)
@@ -110,12 +116,13 @@ class ReplicaHost:
             self._run_timer(),
             self._follow_topology(),
             self._run_cleanup(),
+            self._activator.activate_on_request(),
             self._members.run_checks(),
             self._members.run_inspections(),
         )
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         for task in tasks:
-            task.add_done_callback(self._check_task)
+            task.add_done_callback(self.check_task)
         try:
             yield
         finally:
@@ -125,7 +132,7 @@ class ReplicaHost:
                 task.cancel()
             await asyncio.gather(*tasks, *(hosted.stop() for hosted in self._replicas.values()), return_exceptions=True)
 
-    def _check_task(self, task: asyncio.Task[None]) -> None:
+    def check_task(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled() and (error := task.exception()) is not None:
             self._node.report_failure(error)
 
@@ -135,6 +142,7 @@ class ReplicaHost:
         server.register(methods.DELIVER_ENTRIES, self._deliver_message)
         server.register(methods.REPORT_NODE, self._build_report)
         server.register(methods.DESCRIBE_COPY, self._describe_copy)
+        server.register(methods.INSPECT_COPY, self._inspect_copy)
         server.register(methods.OPEN_SNAPSHOT, self._snapshots.open_snapshot)
         server.register(methods.READ_CHUNK, self._snapshots.read_chunk)
         server.register(methods.CLOSE_SNAPSHOT, self._snapshots.close_snapshot)
@@ -156,6 +164,8 @@ class ReplicaHost:
             return Empty()
         registration = envelope.sender_registration
         if self._node.fence.observe_registration(envelope.sender, registration) > registration:
+            return Empty()
+        if not isinstance(envelope.message, Poll | PollReply) and not self._activator.request_activation():
             return Empty()
         hosted = self._replicas.get(envelope.shard_id)
         if hosted is not None and envelope.generation == hosted.state.record.generation:
@@ -197,6 +207,17 @@ class ReplicaHost:
         directory = self._directory.get_replica_directory(shard_id)
         last = await run_disk_io(read_last_position, directory, closed.wal_records, shard_id)
         return ShardCopy(last, closed.damage is not None)
+
+    async def _inspect_copy(self, shard_id: int) -> CopyContents:
+        damage: BaseException | None
+        if hosted := self._replicas.get(shard_id):
+            wal_records, damage = hosted.list_log_records(), hosted.store.damage
+        else:
+            closed = self._closed.get(shard_id, _ClosedReplica())
+            wal_records, damage = closed.wal_records, closed.damage and closed.damage.__cause__
+        damaged_name = damage.file.info.name if isinstance(damage, DamagedFileError) else ""
+        directory, shard = self._directory.get_replica_directory(shard_id), self._topology.shards[shard_id]
+        return await run_disk_io(read_contents, directory, wal_records, shard, damaged_name)
 
     def _list_problems(self) -> list[tuple[str, str]]:
         damages = {key: each.damage for key, each in self.stores.items()}
@@ -426,12 +447,13 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
         stack.callback(wal.close)
         max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
         await repeat_lost_overrides(context, directory, rebuild_count)
-        await register_directory(context, directory, rebuild_count, is_empty)
-        stack.push_async_callback(cancel_tasks, [asyncio.create_task(answer_probes(context))])
+        activator = await register_directory(context, directory, rebuild_count, is_empty)
         failure = asyncio.get_running_loop().create_future()
         node = NodeResources(context, wal, max_wal_bytes, failure, RegistrationFence(context))
         host = ReplicaHost(
-            node, directory, ShardRecordFile(directory.shard_records_path, context.topology, incarnation)
+            node, directory, ShardRecordFile(directory.shard_records_path, context.topology, incarnation), activator
         )
+        (probes := asyncio.create_task(answer_probes(context))).add_done_callback(host.check_task)
+        stack.push_async_callback(cancel_tasks, [probes])
         await stack.enter_async_context(host.run_replicas(wal_records))
         yield host

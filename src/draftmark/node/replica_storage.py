@@ -1,6 +1,8 @@
 """Opens a replica's store and log after a restart, and notices what they have lost."""
 
 import logging
+import struct
+from collections import Counter
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -9,10 +11,13 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import ReplicaDirectory, ReplicaMarker
 from draftmark.replication.log import ReplicaLog
 from draftmark.replication.messages import Position
+from draftmark.replication.methods import CopyContents
 from draftmark.replication.override import is_override_source
 from draftmark.storage.checkpoints import remove_damaged_files
+from draftmark.storage.commands import AppendRows, decode_entry
 from draftmark.storage.data_files import DamagedFileError
-from draftmark.storage.manifest import MANIFEST_NAME, read_manifest
+from draftmark.storage.manifest import MANIFEST_NAME, Manifest, read_manifest
+from draftmark.storage.shard_state import ShardState
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal_segment import WalRecord
 
@@ -65,12 +70,16 @@ def open_replica_storage(
     except DraftmarkError as error:
         if error.code != ErrorCode.CORRUPT_DATA or is_only_copy:
             raise
-        raise DamagedStoreError(error.code, error.message) from None
+        raise DamagedStoreError(error.code, error.message) from error
 
-    log = _replay_log(wal_records)
-    if not log.finish_replay(Position.unpack(store.durable_index)):
+    log, checkpoint = _replay_log(wal_records), Position.unpack(store.durable_index)
+    if not log.finish_replay(checkpoint):
         logger.error("the log of shard %d does not reach back to its checkpoint", record.shard_id)
         is_intact = False
+    # The source of an override may have lost files, which earlier entries would restore on other replicas only.
+    log.compact(log.find_agreement_bound(Position(record.generation - 1, checkpoint.log_index)))
+    if log.last.epoch < record.generation and not (store.durable_index or is_intact or is_only_copy):
+        log = ReplicaLog()
     is_intact = is_source or (is_intact and log.last_index > 0)
     directory.write_marker(ReplicaMarker(record.generation, is_intact))
     return ReplicaStorage(directory, store, log, is_intact)
@@ -81,6 +90,40 @@ def read_last_position(directory: ReplicaDirectory, wal_records: list[WalRecord]
     log = _replay_log(wal_records)
     log.finish_replay(_read_checkpoint_position(directory, shard_id))
     return log.last
+
+
+def read_contents(
+    directory: ReplicaDirectory, wal_records: list[WalRecord], shard: ShardRecord, damaged_name: str
+) -> CopyContents:
+    """Blocks. Apply the whole log to the manifest's state, as the source of an override would."""
+    manifest = Manifest(shard.shard_id, 0, ShardState(shard.created_tick))
+    with suppress(DraftmarkError):
+        manifest = read_manifest(directory.store_path / MANIFEST_NAME, shard.shard_id)
+    state, row_counts, damaged_row_counts, first_ticks = (
+        manifest.state,
+        Counter[int](),
+        Counter[int](),
+        dict[str, int](),
+    )
+    for table in manifest.tables:
+        for segment in table.segments:
+            for tick, row_count in struct.iter_unpack("<qq", segment.tick_counts):
+                (damaged_row_counts if segment.file.name == damaged_name else row_counts)[tick] += row_count
+                first_ticks.setdefault(table.schema.table_id, tick)
+    log, checkpoint = _replay_log(wal_records), Position.unpack(manifest.index)
+    log.finish_replay(checkpoint)
+    with suppress(DraftmarkError):  # The copy ends at a damaged entry.
+        for index in range(checkpoint.log_index + 1, log.last_index + 1):
+            for command in decode_entry(payload) if (payload := log.get_payload(index).read()) else ():
+                _, block = state.apply_command(command, lambda *_: None)
+                if block is not None and isinstance(command, AppendRows):
+                    row_counts[block.tick] += block.row_count
+                    first_ticks.setdefault(command.schema.table_id, block.tick)
+    deletion_counts = {
+        key: max([state.purged_counts.get(key, 0), *(each.number for each in state.tombstones.get(key, ()))])
+        for key in first_ticks
+    }
+    return CopyContents(state.closed_tick, row_counts, damaged_row_counts, first_ticks, deletion_counts)
 
 
 def _replay_log(wal_records: list[WalRecord]) -> ReplicaLog:

@@ -17,7 +17,7 @@ from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
 from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.node.backup_service import open_backup_service
-from draftmark.node.coordinator_copy import open_copy_service, store_node_records
+from draftmark.node.coordinator_copy import open_copy_service, register_acceptance_service, store_node_records
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.joining import join_cluster, verify_coordinator
 from draftmark.node.model_service import open_model_service
@@ -52,6 +52,7 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
 async def _serve_node(config: NodeConfig, directory: DataDirectory, coordinator: Coordinator) -> None:
     async with open_context(config, coordinator) as context:
         await verify_coordinator(context, directory)
+        register_acceptance_service(context, directory)
         await _run_services(context, directory)
 
 
@@ -62,7 +63,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
         open_replica_host(context, directory) as host,
         open_model_service(context, host) as distributor,
         open_backup_service(backup_context, host),
-        open_copy_service(context, directory) as copy_service,
+        open_copy_service(context, directory.coordinator_copy_path) as copy_service,
     ):
         register_write_service(context, host)
         register_scan_service(context, host)

@@ -42,6 +42,16 @@ class ShardCopy(msgspec.Struct, frozen=True):
     is_primary: bool = False
 
 
+class CopyContents(msgspec.Struct, frozen=True):
+    """What a copy would hold as the source of an override."""
+
+    closed_tick: int
+    row_counts: dict[int, int]  # By tick, without the rows of the file that is known to be damaged.
+    damaged_row_counts: dict[int, int]  # By tick.
+    first_ticks: dict[str, int]  # Of each table with rows, by table id.
+    deletion_counts: dict[str, int]  # The last deletion that has reached each such table.
+
+
 class NodeReport(msgspec.Struct, frozen=True):
     node_id: str
     incarnation: int  # Different after every restart, which resets `exchanged_bytes`.
@@ -91,6 +101,7 @@ DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "rep
 # Takes the node id, and its latest registration that the caller knows of.
 REPORT_NODE = Method("replication.report_node.v3", tuple[str, Registration], NodeReport)
 DESCRIBE_COPY = Method("replication.describe_copy.v1", tuple[str, int], ShardCopy)  # Takes the node and shard ids.
+INSPECT_COPY = Method("replication.inspect_copy.v1", int, CopyContents)  # Takes the shard id.
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
 READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")
