@@ -14,6 +14,7 @@ from draftmark.storage.checkpoints import open_checkpoint
 from draftmark.storage.commands import (
     AddTombstone,
     AppendRows,
+    BatchFinished,
     CloseTick,
     FinishBatch,
     OpenBatch,
@@ -213,3 +214,13 @@ def test_truncation_frees_the_key_of_an_unfinished_batch_for_other_rows(tmp_path
     for batch_id in (b"second", b"third"):
         result = apply_command(store, OpenBatch(b"key", b"digest", Routing(batch_id, 1, 0), truncated_tick=tick))
         assert result.routing.batch_id == b"second"
+
+
+def test_finish_of_truncated_pieces_is_ignored_if_the_home_shard_closed_the_tick_first():
+    home, routing = ShardState(closed_tick=100), Routing(bytes(12), 1, 0, None)
+    command = OpenBatch(bytes(16), bytes(16), routing, False, 0, "table")
+    retry = replace(command, truncated_tick=100)
+    finishes = [FinishBatch(command.batch_key, routing.batch_id, tick, tick, True) for tick in (91, 101)]
+    for each in (command, retry, *finishes):
+        home.apply_command(each, lambda *_: None)
+    assert home.apply_command(retry, lambda *_: None)[0] == BatchFinished(command.digest, 101, 101)

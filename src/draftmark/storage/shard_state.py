@@ -77,6 +77,11 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def has_key(self) -> bool:
         return any(self.digest)
 
+    def may_be_truncated(self, command: OpenBatch) -> bool:
+        """Shards close a tick at different times, so a piece can have an earlier tick than `opened_tick`."""
+        is_retry = self.digest == command.digest and self.truncated_tick < command.truncated_tick
+        return is_retry or self.opened_tick <= command.truncated_tick
+
     def to_abandoned(self) -> "FinishedRecord":
         expiry_age_us = compute_owner_tag(self.table_id) if self.is_permanent else self.expiry_age_us
         return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, expiry_age_us)
@@ -203,7 +208,7 @@ class ShardState(msgspec.Struct):
 
     def _open_batch(self, command: OpenBatch, find_archived_record: FindRecord) -> Result:
         record = self.open_records.get(command.batch_key)
-        if record is not None and record.opened_tick <= command.truncated_tick:
+        if record is not None and record.may_be_truncated(command):
             record = self._truncate_open_record(command, record)
         if record is None:
             finished = self.finished_records.get(command.batch_key)
@@ -222,7 +227,8 @@ class ShardState(msgspec.Struct):
                 expiry_age_us,
                 command.is_permanent,
                 self.open_tick,
-                table_id=command.table_id,
+                command.truncated_tick,
+                command.table_id,
             )
             self.open_records[command.batch_key] = record
         elif command.table_id and not record.table_id and record.digest == command.digest:
