@@ -13,6 +13,8 @@ restore reopens the record with those, and a retry repeats the old routing to fi
 pieces is valid only if the batch is still open at a later tick, since finishing releases them. Storing the missing rows under a
 derived key was rejected: a concurrent `TRUNCATE` would have left them beside a reusable key.
 
+Records are imported oldest first, so that one from before a `TRUNCATE` cannot hide its key's later one.
+
 **Cost.** 56 bytes per keyed batch of the last 25 hours, and one more tick if a batch is unfinished. Ordinary records name no
 table, so restoring one table imports all of them, until they expire. An ordinary batch that spans the watermark and finishes before the
 listing has no routing left, so its retry is refused. Avoiding that would hold back every insert for two ticks in each backup.

@@ -60,6 +60,7 @@ class TableOrigin(msgspec.Struct, frozen=True):
     ingest_ticks: tuple[tuple[int, int], ...] = ()
     finished_tick: int = 0  # When the restore gave the table its name.
     has_unrecorded_files: bool = False  # See ingest/routing_history.py.
+    tick_offset: int = 0  # Subtracted from the backup's ticks, if those were ahead of this cluster's.
 
 
 class TableSchema(msgspec.Struct, frozen=True):
@@ -100,6 +101,11 @@ class TableSchema(msgspec.Struct, frozen=True):
     def key_mask(self) -> int:
         """XORed into those hashes, which separates the keys of a restored table from those of its source."""
         return self.origin.key_mask if self.origin else 0
+
+    @property
+    def tick_offset(self) -> int:
+        """See `TableOrigin.tick_offset`."""
+        return self.origin.tick_offset if self.origin else 0
 
     @property
     def is_restoring(self) -> bool:

@@ -13,6 +13,7 @@ from draftmark.controller import retention
 from draftmark.errors import DraftmarkError
 from draftmark.node import backup_service
 from draftmark.storage import shard_state
+from draftmark.storage.backup_location import BackupLocation
 from tests.backup.harness import run_before, run_operator
 from tests.views.harness import wait_until
 
@@ -117,7 +118,15 @@ def test_a_backup_omits_a_table_that_is_restored_at_its_watermark(tmp_path, monk
         await operator.write_backup()
         await operator.run_sql("DROP TABLE events")
         monkeypatch.setattr(retries, "STALL_TIMEOUT_S", -1)
-        with run_before(cluster_state, "_reserve_next_view", lambda: operator.interrupt_restore("events")):
+        source, destination = operator.location, BackupLocation.from_text(str(tmp_path / "second"))
+
+        async def interrupt_restore():
+            operator.location = source
+            await operator.interrupt_restore("events")
+            operator.location = destination
+
+        operator.location = destination
+        with run_before(cluster_state, "_reserve_next_view", interrupt_restore):
             index = await operator.write_backup()
         assert [table.schema.name for table in index.tables] == ["other"] and operator.count_batch_records(index) == 0
         assert operator.writer.restoring_names == [max(await operator.read_tables())]

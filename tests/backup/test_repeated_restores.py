@@ -1,11 +1,16 @@
 """Restores that follow other restores, and backups of restored tables."""
 
+import asyncio
+import time
+from types import SimpleNamespace
+
 import pytest
 
-from draftmark.backup import cluster_state, restore, row_ages
+from draftmark.backup import cluster_state, export, restore, row_ages
 from draftmark.controller.clock import ClockRecord
+from draftmark.coordinator.records import decode_record
 from draftmark.errors import DraftmarkError
-from draftmark.schema import TableOrigin
+from draftmark.schema import TableOrigin, TableSchema
 from draftmark.storage import backup_rows, shard_state
 from draftmark.storage.backup_location import BackupLocation
 from tests.backup.harness import InterruptionError, run_operator
@@ -29,6 +34,8 @@ def test_a_second_restore_reports_no_rows_and_refuses_a_table_that_lost_some(tmp
 def test_a_restore_resumes_from_a_later_backup_or_names_its_first_attempt(tmp_path, monkeypatch, has_deletion):
     monkeypatch.setattr(backup_rows, "ROW_GROUP_BYTES", 2000)
     monkeypatch.setattr(backup_rows, "MAX_FILE_BYTES", 3000)
+    # The source is normally another cluster, which does not see the restore.
+    monkeypatch.setattr(export.BackupWriter, "_check_unfinished_restores", lambda *_: asyncio.sleep(0))
 
     async def scenario(operator):
         assert len((await operator.write_backup()).list_file_names()) > 2
@@ -164,3 +171,54 @@ def test_a_restore_resumes_after_a_deletion_from_a_table_that_it_has_finished(tm
         assert await count_exactly(operator.run_sql) < 1000
 
     run_operator(tmp_path, scenario)
+
+
+def test_an_unfinished_restore_keeps_its_files_and_is_not_finished_by_a_rename(tmp_path):
+    async def scenario(operator):
+        await operator.cluster.create_table("other")
+        index = await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        await operator.interrupt_restore("events")
+        with pytest.raises(DraftmarkError, match="is being restored from"):
+            await operator.write_backup()
+        assert restore.open_backup(operator.location, ()).tick == index.tick
+        (name,) = (await operator.read_tables()).keys() - {"other"}
+        await operator.run_sql(f"ALTER TABLE {name} RENAME TO events")
+        with pytest.raises(DraftmarkError, match="already exists"):
+            await operator.restore_backup("events")
+
+    run_operator(tmp_path, scenario)
+
+
+def test_a_backup_after_a_clock_error_is_restored_with_its_keys_and_ages(tmp_path, monkeypatch):
+    location, day_us = BackupLocation.from_text(str(tmp_path / "backup")), 86_400_000_000
+
+    async def write_backup(operator):
+        operator.location, first_tick = location, (await operator.cluster.acquire_view()).tick
+        await operator.insert_permanent_batches("events", 3)
+        await operator.run_sql("TRUNCATE events")
+        await operator.insert_permanent_batches("events", 1)
+        await operator.write_backup()
+        patch.setattr(time, "time_ns", lambda time_ns=time.time_ns: time_ns() + 400_000 * day_us)
+        await operator.cluster.acquire_view(first_tick + 400 * day_us)
+        await operator.insert_permanent_batches("events", 2)
+        await operator.write_backup()
+
+    async def restore_backup(operator):
+        operator.location = location
+        await operator.run_sql("DROP TABLE events")
+        await operator.restore_backup()
+        assert not operator.restorer.notices and await count_exactly(operator.run_sql) == 2
+        await operator.insert_permanent_batches("events", 2)  # Waits for the tick of the last record.
+        await operator.insert_permanent_batches("events", 3)
+        assert await count_exactly(operator.run_sql) == 3
+
+    with monkeypatch.context() as patch:
+        run_operator(tmp_path / "source", write_backup, retention_us=day_us)
+    run_operator(tmp_path / "target", restore_backup)
+
+
+def test_a_copy_does_not_await_the_reconciliation_of_its_source():
+    table = restore.TableBackup(TableSchema("events", (), "id", may_be_outdated=True), {}, {})
+    (record,) = restore._plan_creation(table, 1, 1, 0, SimpleNamespace(tables={})).values()
+    assert not decode_record(record, TableSchema).may_be_outdated

@@ -33,21 +33,25 @@ async def import_batch_records(
 ) -> None:
     """Each of `tables` is (source, target). Records that name no table are imported once per way of locating them."""
     shard_sets = (tuple(sorted(context.topology.shards)), ())
-    new_tags: defaultdict[tuple[tuple[int, ...], int], dict[int, int]] = defaultdict(dict)
+    new_tags: defaultdict[tuple[tuple[int, ...], int, int], dict[int, int]] = defaultdict(dict)
     for source, target in tables:
         maps = RoutingMaps(context.coordinator, target.table_id)
         await maps.select_version(shard_sets)
         tags = (map(compute_owner_tag, schema.record_owner_ids) for schema in (source, target))
-        new_tags[maps.home_shard_ids, source.key_mask ^ target.key_mask].update(zip(*tags, strict=True))
+        new_tags[maps.home_shard_ids, source.key_mask ^ target.key_mask, target.tick_offset].update(
+            zip(*tags, strict=True)
+        )
     names = list(file_names)
     with closing(ShardClient(context)) as shard_client:
         while names and new_tags:
             content = bytearray()
             while names and len(content) < _MAX_BUFFERED_RECORD_BYTES:
                 content += await asyncio.to_thread(read_batch_records, location, names.pop(0))
-            for (home_shard_ids, mask_change), tag_changes in new_tags.items():
+            for (home_shard_ids, mask_change, tick_offset), tag_changes in new_tags.items():
                 records = _select_and_retag(np.frombuffer(content, RECORD_TYPE), tag_changes)
                 records["key"][:, 0] ^= np.uint64(mask_change)
+                for ticks in (records["first_tick"], records["last_tick"]):
+                    np.maximum(ticks - tick_offset, 1, out=ticks, where=ticks > 0)
                 homes = np.array(home_shard_ids)[records["key"][:, 1] % len(home_shard_ids)]
                 calls = (_send_records(shard_client, key, records[homes == key]) for key in home_shard_ids)
                 await gather_bounded(calls, 16)

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 
+from draftmark.controller.clock import CLOCK_KEY, ClockRecord, TickJump
 from draftmark.controller.deletions import read_deletion_record
 from draftmark.controller.health import fetch_manifest
 from draftmark.controller.retention import PURGE_HOLDS_PREFIX, PurgeHold
@@ -56,6 +57,11 @@ class ClusterState:
 async def read_issued_tick(context: ProcessContext) -> int:
     entry = await context.coordinator.read_entry(TICK_KEY)
     return decode_record(entry.value, int) if entry else 0
+
+
+async def read_tick_jumps(context: ProcessContext) -> tuple[TickJump, ...]:
+    entry = await context.coordinator.read_entry(CLOCK_KEY)
+    return decode_record(entry.value, ClockRecord).jumps if entry else ()
 
 
 async def wait_for_view(context: ProcessContext, min_tick: int) -> ViewRecord:

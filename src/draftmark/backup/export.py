@@ -6,7 +6,14 @@ from collections import defaultdict
 from contextlib import closing
 from typing import NamedTuple
 
-from draftmark.backup.cluster_state import ClusterState, capture_state, hold_purges, read_issued_tick, wait_for_view
+from draftmark.backup.cluster_state import (
+    ClusterState,
+    capture_state,
+    hold_purges,
+    read_issued_tick,
+    read_tick_jumps,
+    wait_for_view,
+)
 from draftmark.backup.commit import check_newest_index, check_same_cluster, commit_backup
 from draftmark.backup.file_names import RowFile, RowSet, get_batch_name_prefix, list_column_digests
 from draftmark.backup.index import (
@@ -36,6 +43,7 @@ from draftmark.node.backup_service import (
     VerifyFilesRequest,
 )
 from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
 from draftmark.tasks import gather_or_cancel
 from draftmark.ticks import format_watermark
@@ -99,7 +107,23 @@ class BackupWriter:
         self._drain_time_s = _MIN_DRAIN_TIME_S
         tables = await self._export_tables(state, _list_exports(names, previous), unfinished_batches)
         watermark, self.restoring_names = format_watermark(state.tick), state.restoring_names
-        return BackupIndex(FORMAT_VERSION, watermark, tables, state.users, batch_files)
+        jumps = tuple(jump for jump in await read_tick_jumps(self._context) if jump.end_tick <= state.tick)
+        index = BackupIndex(FORMAT_VERSION, watermark, tables, state.users, batch_files, jumps)
+        if previous:
+            await self._check_unfinished_restores(previous, index)
+        return index
+
+    async def _check_unfinished_restores(self, previous: BackupIndex, index: BackupIndex) -> None:
+        """`previous` may have the only copy of the rows that a restore has yet to read."""
+
+        def can_finish_copy(backup: BackupIndex, copy: TableSchema) -> bool:
+            return any(table.can_finish_copy(copy, backup.tick) for table in backup.tables)
+
+        await self._context.topology.refresh()
+        for name, schema in self._context.topology.tables.items():
+            if can_finish_copy(previous, schema) and not can_finish_copy(index, schema):
+                message = f'table "{name}" is being restored from {self._location}, which this backup would change'
+                raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"{message}; finish the restore, or drop that table")
 
     async def _export_records(self, state: ClusterState) -> tuple[list[str], list[UnfinishedBatch]]:
         """Return the names of the files of finished records, and the unfinished batches with rows in the backup."""

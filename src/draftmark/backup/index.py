@@ -6,6 +6,7 @@ import msgspec
 
 from draftmark.backup.file_names import INDEX_SUFFIX, RowFile, is_index_name, list_column_digests, parse_backup_tick
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.controller.clock import TickJump
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
@@ -35,6 +36,20 @@ class TableBackup(msgspec.Struct, frozen=True):
     has_unrecorded_files: bool = False
     unfinished_batches: list[UnfinishedBatch] = []
 
+    def compute_content_digest(self, tick: int) -> str:
+        """The result for the `tick` of one backup is the same in a later one that has only added files."""
+        names = sorted(name for name in self.files if (parse_backup_tick(name) or 0) <= tick)
+        return compute_checksum(msgspec.json.encode([self.schema, names, self.unfinished_batches]))
+
+    def can_finish_copy(self, copy: TableSchema, tick: int) -> bool:
+        """Return whether `copy` is an unfinished restore that can resume from this backup, which is at `tick`."""
+        origin = copy.origin
+        if not (origin and copy.is_restoring and origin.table_id == self.schema.table_id):
+            return False
+        if not origin.content_digest:
+            return origin.tick == tick
+        return origin.tick <= tick and origin.content_digest == self.compute_content_digest(origin.tick)
+
 
 class BackupIndex(msgspec.Struct, frozen=True):
     format_version: int
@@ -42,6 +57,7 @@ class BackupIndex(msgspec.Struct, frozen=True):
     tables: list[TableBackup]
     users: list[UserRecord]
     batch_files: list[str]
+    tick_jumps: tuple[TickJump, ...] = ()
 
     @property
     def tick(self) -> int:

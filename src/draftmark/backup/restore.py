@@ -7,15 +7,13 @@ from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from itertools import zip_longest
 
-import msgspec
 from msgspec.structs import replace
 
 from draftmark.backup.batch_records import import_batch_records
-from draftmark.backup.cluster_state import read_complete_view, read_issued_tick, wait_for_view
-from draftmark.backup.file_names import parse_backup_tick
+from draftmark.backup.cluster_state import read_complete_view, read_issued_tick, read_tick_jumps, wait_for_view
 from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, find_newest_index, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
-from draftmark.backup.row_ages import get_ingest_tick, group_by_age
+from draftmark.backup.row_ages import get_ingest_tick, group_by_age, translate_ingest_tick
 from draftmark.backup.row_loader import RowLoader
 from draftmark.backup.unfinished_batches import reopen_batches
 from draftmark.coordinator.context import ProcessContext
@@ -25,7 +23,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.users import UserRecord
 from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
-from draftmark.storage.backup_location import BackupLocation, compute_checksum
+from draftmark.storage.backup_location import BackupLocation
 
 _TIMEOUT_S = 30.0
 _USERS_PER_TRANSACTION = 16  # A user's grants can take 50 KB.
@@ -56,6 +54,7 @@ class BackupRestorer:
         self._location = location
         self._index = index
         self._tick = index.tick
+        self._source_jumps = set(index.tick_jumps)  # Without those that this cluster has.
         context.require_copies()
         self._catalog = Catalog(context.coordinator, secrets.token_hex(16))
         self._mask_change = secrets.randbits(52)  # JSON clients read it as a double.
@@ -63,12 +62,18 @@ class BackupRestorer:
     async def restore_backup(self, report_progress: ReportProgress) -> list[TableBackup]:
         """Return the tables that this run has finished."""
         finished = await retry_step(self._check_preconditions)
+        # The ticks in batch records and `truncated_tick` must precede those of all new rows.
+        tick_offset = max(0, self._tick - await retry_step(self._wait_for_next_tick))
+        self._source_jumps.difference_update(await retry_step(partial(read_tick_jumps, self._context)))
         pending, copies = [], []
         for table in self._index.tables:
             if (schema := finished.get(table.schema.name)) is None:
-                await self._commit_change(partial(_plan_creation, table, self._tick, self._mask_change))
+                await self._commit_change(partial(_plan_creation, table, self._tick, self._mask_change, tick_offset))
                 schema = _get_copy(self._catalog, table, self._tick)
             copies.append((table, schema))
+            if schema.is_restoring and schema.tick_offset < tick_offset:
+                message = f"the backup's watermark, {self._index.watermark}, has moved ahead of the cluster's clock"
+                raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'{message}; drop "{schema.name}" and restore again')
             if schema.is_restoring:
                 pending.append((table, schema))
             else:
@@ -98,18 +103,20 @@ class BackupRestorer:
         """Return by name the tables that an interrupted run has finished, which may have been changed since."""
         await self._catalog.refresh(_TIMEOUT_S)
         copies = [(table, each) for table in self._index.tables for each in _list_copies(self._catalog, table)]
-        copies = [(table, each) for table, each in copies if each.origin and each.origin.tick == self._tick]
-        is_resuming = any(each.is_restoring for _, each in copies)
-        finished = {each.name: each for table, each in copies if is_resuming and each.name == table.schema.name}
+        finished = {}
+        if any(table.can_finish_copy(each, self._tick) for table, each in copies):
+            finished = {each.name: each for table, each in copies if _is_finished_copy(each, table, self._tick)}
         for table in self._index.tables:
             schema = finished.get(table.schema.name) or _find_copy(self._catalog, table, self._tick)
             if schema is None or schema.is_restoring:
                 _check_name_is_free(self._catalog, table)
-        # The ticks in batch records and `truncated_tick` must precede those of all new rows.
-        if (await wait_for_view(self._context, await read_issued_tick(self._context) + 1)).tick < self._tick:
-            message = f"the backup's watermark, {self._index.watermark}, is ahead of the cluster's clock"
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         return finished
+
+    async def _wait_for_next_tick(self) -> int:
+        return (await wait_for_view(self._context, await read_issued_tick(self._context) + 1)).tick
+
+    def _get_ingest_tick(self, table: TableBackup, schema: TableSchema, file_name: str) -> int:
+        return translate_ingest_tick(get_ingest_tick(table.schema, file_name), self._source_jumps, schema.tick_offset)
 
     async def _commit_change(self, plan_writes: Callable[[Catalog], Mapping[str, bytes | None]]) -> None:
         await retry_step(partial(self._catalog.commit_change, partial(plan_writes, self._catalog), _TIMEOUT_S))
@@ -127,10 +134,10 @@ class BackupRestorer:
             }
             # In this order, windows span short ranges of event time.
             await loader.load_files(sorted(ingest_ticks, key=ingest_ticks.__getitem__))
-            if ends := [(table, names[-1]) for table, _, names in steps if table.schema.retention_us]:
+            if ends := [(table, schema, names[-1]) for table, schema, names in steps if table.schema.retention_us]:
                 end_tick, _ = await retry_step(partial(read_complete_view, self._context))
-                for table, name in ends:
-                    ticks = (end_tick, get_ingest_tick(table.schema, name))
+                for table, schema, name in ends:
+                    ticks = (end_tick, self._get_ingest_tick(table, schema, name))
                     await self._commit_change(partial(_plan_ingest_ticks, table, self._tick, ticks))
 
     async def _restore_streams(self, table: TableBackup, schema: TableSchema) -> None:
@@ -153,7 +160,7 @@ class BackupRestorer:
 
     def _report_overdue_rows(self, table: TableBackup, schema: TableSchema, tick: int) -> None:
         expiry_tick = tick - (schema.retention_us or tick)
-        names = [name for name in table.files if get_ingest_tick(table.schema, name) <= expiry_tick]
+        names = [name for name in table.files if self._get_ingest_tick(table, schema, name) <= expiry_tick]
         if row_count := sum(table.files[name] for name in names):
             self.notices.append(
                 f'{row_count:,} rows of table "{table.schema.name}" in the backup are older than its retention; '
@@ -178,25 +185,19 @@ def _list_copies(catalog: Catalog, table: TableBackup) -> list[TableSchema]:
     return [each for each in catalog.tables.values() if each.origin and each.origin.table_id == table.schema.table_id]
 
 
-def _compute_content_digest(table: TableBackup, tick: int) -> str:
-    """The result for the `tick` of one backup is the same in a later one that has only added files."""
-    names = sorted(name for name in table.files if (parse_backup_tick(name) or 0) <= tick)
-    return compute_checksum(msgspec.json.encode([table.schema, names, table.unfinished_batches]))
+def _is_finished_copy(schema: TableSchema, table: TableBackup, tick: int) -> bool:
+    """A statement can also give an unfinished copy its name. Version 0.3.0 recorded no `finished_tick`."""
+    origin = schema.origin
+    assert origin is not None
+    is_finished = origin.finished_tick > 0 or not origin.restore_id
+    return is_finished and origin.tick == tick and schema.name == table.schema.name
 
 
 def _find_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema | None:
     """Return a finished copy that has lost no row or column to a statement, or else one that can be finished."""
     for schema in sorted(_list_copies(catalog, table), key=lambda each: (each.is_restoring, each.table_id)):
-        origin, source = schema.origin, table.schema
-        assert origin is not None
-        if not schema.is_restoring:
-            is_whole = schema.columns == source.columns and schema.deletion_count == 0
-            is_usable = origin.tick == tick and schema.name == source.name and is_whole
-        elif origin.content_digest:
-            is_usable = origin.tick <= tick and origin.content_digest == _compute_content_digest(table, origin.tick)
-        else:
-            is_usable = origin.tick == tick
-        if is_usable:
+        is_whole = schema.columns == table.schema.columns and schema.deletion_count == 0
+        if (is_whole and _is_finished_copy(schema, table, tick)) or table.can_finish_copy(schema, tick):
             return schema
     return None
 
@@ -215,17 +216,20 @@ def _check_name_is_free(catalog: Catalog, table: TableBackup) -> None:
         raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
 
 
-def _plan_creation(table: TableBackup, tick: int, mask_change: int, catalog: Catalog) -> dict[str, bytes]:
-    source, table_id, digest = table.schema, uuid.uuid4().hex[:16], _compute_content_digest(table, tick)
+def _plan_creation(
+    table: TableBackup, tick: int, mask_change: int, tick_offset: int, catalog: Catalog
+) -> dict[str, bytes]:
+    source, table_id, digest = table.schema, uuid.uuid4().hex[:16], table.compute_content_digest(tick)
     if (schema := _find_copy(catalog, table, tick)) and schema.origin:
         updated = replace(schema, origin=replace(schema.origin, tick=tick, content_digest=digest))
         return {} if schema.origin.tick == tick else {get_table_key(schema.name): encode_record(updated)}
     key_mask = source.key_mask ^ mask_change
     origin = TableOrigin(source.table_id, tick, source.key_namespace, key_mask, str(mask_change), digest)
-    origin = replace(origin, has_unrecorded_files=table.has_unrecorded_files)
+    origin = replace(origin, has_unrecorded_files=table.has_unrecorded_files, tick_offset=tick_offset)
     name = RESTORING_NAME_PREFIX + table_id
-    schema = replace(source, name=name, table_id=table_id, origin=origin)
-    schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0)
+    truncated_tick = source.truncated_tick and max(source.truncated_tick - tick_offset, 1)
+    schema = replace(source, name=name, table_id=table_id, origin=origin, truncated_tick=truncated_tick)
+    schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0, may_be_outdated=False)
     return {get_table_key(name): encode_record(schema)}
 
 

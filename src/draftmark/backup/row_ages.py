@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 from draftmark.backup.file_names import RowFile
+from draftmark.controller.clock import TickJump
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.schema import TableSchema
 
@@ -30,6 +31,12 @@ def get_ingest_tick(schema: TableSchema, file_name: str) -> int:
     assert file is not None
     through_tick = file.row_set.through_tick
     return next((ingest_tick for tick, ingest_tick in schema.ingest_ticks if through_tick <= tick), through_tick)
+
+
+def translate_ingest_tick(ingest_tick: int, jumps: Iterable[TickJump], tick_offset: int) -> int:
+    """Return a tick of the target with at most the same age. `jumps` are those of the source that the target lacks."""
+    spans_us = (min(each.duration_us, each.end_tick - ingest_tick) for each in jumps if each.aged_tick < ingest_tick)
+    return ingest_tick + sum(max(span_us, 0) for span_us in spans_us) - tick_offset
 
 
 def group_by_age(schema: TableSchema, file_names: Iterable[str]) -> list[list[str]]:

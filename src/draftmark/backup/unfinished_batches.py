@@ -71,6 +71,10 @@ async def reopen_batches(context: ProcessContext, table: TableBackup, target: Ta
     shard_ids, maps = tuple(sorted(context.topology.shards)), RoutingMaps(context.coordinator, target.table_id)
     map_version = await maps.select_version((shard_ids, ()))
 
+    def shift_ticks(restored: RestoredPieces) -> RestoredPieces:
+        pieces = tuple((index, shard_id, tick - target.tick_offset) for index, shard_id, tick in restored.pieces)
+        return replace(restored, pieces=pieces)
+
     async def reopen_batch(batch: UnfinishedBatch) -> None:
         key_hash = int.from_bytes(batch.batch_key, "little") ^ table.schema.key_mask ^ target.key_mask
         home_id = maps.find_home_shard(batch_key := key_hash.to_bytes(BATCH_KEY_BYTES, "little"))
@@ -79,6 +83,7 @@ async def reopen_batches(context: ProcessContext, table: TableBackup, target: Ta
             batch_id=secrets.token_bytes(BATCH_ID_BYTES),  # The shards may still have the source's pieces.
             map_version=map_version,
             shard_id=None if batch.routing.shard_id is None else home_id,
+            restored=tuple(map(shift_ticks, batch.routing.restored)),
         )
         command = OpenBatch(
             batch_key, batch.digest, routing, batch.is_permanent, target.truncated_tick, target.table_id
