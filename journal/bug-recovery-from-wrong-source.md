@@ -16,6 +16,9 @@ only their damaged files.
 Comparing log positions alone accepted a damaged source that was one empty tick ahead of an undamaged copy, and lost its file. For
 such a source the command compares rows: its later entries must have more than its damaged file.
 
-**Cost.** One more field in epoch records. To restart a shard empty, all of its voters must run.
+The independent test of the operator's tools then ran the command with a wrong secret. No node answered, so nothing was refused,
+and 966 of 3,000 rows were lost. Voters that do not answer are probed through the coordinator, and a running one ends the command.
+
+**Cost.** The command takes 3 s longer while a voter is stopped. One more field in epoch records. To restart a shard empty, all of its voters must run.
 
 **Test.** `tests/replication/test_shard_recovery.py`.

@@ -18,7 +18,7 @@ A supervisor restarts the old process, which would then displace the new one. So
 If that is outdated, the node sets a flag in its record, and refuses to start if a running process clears it within 3 s.
 Refusing such a directory for good would lock out a disk after one start without its mount.
 
-**Cost.** Each node start is a coordinator write, so it waits while etcd refuses writes. A start on an old copy of a disk
+**Cost.** Each node start is a coordinator write, so its replicas [wait](bug-no-answers-under-nospace.md) while etcd refuses writes. A start on an old copy of a disk
 takes 3 s longer. Node records have two more fields, and each message has five more values.
 
 A replacement that is paused for 3 s cannot be told from a stopped one, so the restarted old machine displaces it. Its directory

@@ -1,5 +1,6 @@
 """Which sources `recover-shard` accepts, and how a wrong choice is corrected."""
 
+import dataclasses
 import shutil
 
 import pytest
@@ -9,6 +10,7 @@ from draftmark.cluster.rebuild import SKIPPED_EPOCH_COUNT
 from draftmark.cluster.shard_recovery import recover_shard
 from draftmark.controller import deletions
 from draftmark.coordinator.base import INCARNATION_KEY
+from draftmark.coordinator.context import open_context
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import WRITE, WriteRequest
@@ -42,6 +44,17 @@ async def test_shard_with_a_quorum_is_refused(cluster):
     await cluster.write_rows()
     for node_id in "abc":
         await expect_refusal(cluster, node_id, "has a quorum")
+
+
+@with_cluster
+async def test_running_voters_that_do_not_answer_the_command_are_not_overridden(cluster):
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    async with open_context(
+        dataclasses.replace(cluster.context.config, secret="other"), cluster.coordinator
+    ) as context:
+        with pytest.raises(DraftmarkError, match="running, but do not answer"):
+            await recover_shard(context, 0, "c")
 
 
 @with_cluster

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from contextlib import AsyncExitStack
+from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
@@ -20,13 +21,13 @@ from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import REFUSAL_KEY, VIEW_KEY
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.node import model_service
 from draftmark.node.backup_service import open_backup_service
 from draftmark.node.data_directory import DataDirectory
-from draftmark.node.joining import join_cluster, verify_coordinator
+from draftmark.node.joining import create_or_join_cluster, join_cluster, verify_coordinator
 from draftmark.node.server import run_node
 from draftmark.protocols import server
 from draftmark.replication.override import force_recovery
@@ -216,6 +217,18 @@ def test_restarted_gateway_waits_for_the_cluster_that_it_has_served(tmp_path, mo
     asyncio.run(run())
 
 
+def test_empty_node_names_the_waiting_nodes_that_keep_it_from_creating_a_cluster(caplog):
+    async def run():
+        coordinator = MemoryCoordinator()
+        await coordinator.commit_transaction({}, {"waiting_nodes/node-7": b"{}"})
+        joining = asyncio.create_task(create_or_join_cluster(coordinator))
+        await waiting.wait_until(lambda: "node-7" in caplog.text and "erase the coordinator" in caplog.text, 10)
+        await coordinator.commit_transaction({}, {"waiting_nodes/node-7": None})
+        assert await joining
+
+    asyncio.run(run())
+
+
 def test_write_of_a_restore_survives_a_rebuild(tmp_path, monkeypatch):
     def open_service(context, host):
         contexts.append(context)
@@ -237,6 +250,8 @@ def test_restarted_survivor_serves_once_its_shards_are_recovered(tmp_path):
     async def scenario(cluster):
         schema = await cluster.create_table()
         tick = (await cluster.acquire_view(await cluster.insert_rows(schema, 100))).tick
+        async with open_sql_runner(cluster) as run_sql:
+            await wait_until(lambda: run_sql("DELETE FROM events WHERE cost > 1"))
         await cluster.stop_nodes(*cluster.node_ids)
         cluster.start_node("node-0")
         for shard_id in list(cluster.context.topology.shards):
@@ -280,6 +295,27 @@ def test_coordinator_without_its_last_write_is_not_accepted_while_the_holders_ar
             await asyncio.wait_for(context.copies.wait_for_acceptance(), TIMEOUT_S)
 
     run_scenario(tmp_path, scenario, node_count=4)
+
+
+def test_restarted_cluster_answers_while_the_coordinator_refuses_writes(tmp_path, monkeypatch):
+    async def refuse_write(*_):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "database space exceeded")
+
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        await cluster.stop_nodes(*cluster.node_ids)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster.coordinator, "commit_transaction", refuse_write)
+            for node_id, node in cluster.context.topology.nodes.items():
+                config = replace(get_node_config(cluster, node_id), port=int(node.address.rpartition(":")[2]))
+                cluster._nodes[node_id] = asyncio.create_task(run_node(config, cluster.coordinator))
+            await asyncio.wait_for(cluster.context.copies.wait_for_acceptance(), 30)
+            view = await (await cluster.start_gateway("host-b"))[1].acquire_view(0, TIMEOUT_S, schema.table_id)
+            assert count_modelled_rows(view, schema) == 100
+        await cluster.insert_rows(schema, 1)
+
+    run_scenario(tmp_path, scenario)
 
 
 @pytest.mark.parametrize("has_identity", [True, False])

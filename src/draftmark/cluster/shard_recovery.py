@@ -5,6 +5,7 @@ from draftmark.controller.deletions import read_tombstones
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.registration import probe_registered_process
 from draftmark.replication.methods import DESCRIBE_COPY, INSPECT_COPY, CopyContents, ShardCopy
 from draftmark.replication.override import force_recovery, list_sources
 from draftmark.replication.quorum import has_recovery_quorum, has_write_quorum
@@ -19,8 +20,10 @@ async def recover_shard(
 ) -> None:
     record, copies = await fetch_copies(context, shard_id)
     if node_id in list_sources(record):
-        reason = _find_refusal_reason(record, copies, node_id) or await _compare_damage(
-            context, shard_id, copies, node_id
+        reason = (
+            _find_refusal_reason(record, copies, node_id)
+            or await _find_unreachable_sources(context, record, copies)
+            or await _compare_damage(context, shard_id, copies, node_id)
         )
         if not (reason or accepts_deleted_rows):
             reason = await _find_lost_deletions(context, shard_id, node_id, node_id in copies)
@@ -47,6 +50,16 @@ async def fetch_copies(context: ProcessContext, shard_id: int) -> tuple[EpochRec
     node_ids = sorted(nodes.keys() & list_sources(record))
     copies = await gather_or_cancel(map(fetch_copy, node_ids))
     return record, {node_id: copy for node_id, copy in zip(node_ids, copies, strict=True) if copy}
+
+
+async def _find_unreachable_sources(
+    context: ProcessContext, record: EpochRecord, copies: dict[str, ShardCopy]
+) -> str | None:
+    silent_ids = sorted(context.topology.nodes.keys() & set(list_sources(record)) - copies.keys())
+    flags = await gather_or_cancel(probe_registered_process(context, node_id) for node_id in silent_ids)
+    if running_ids := [node_id for node_id, is_running in zip(silent_ids, flags, strict=True) if is_running]:
+        return f"nodes {running_ids} are running, but do not answer this command; check --secret-file and the network"
+    return None
 
 
 async def _fetch_contents(context: ProcessContext, shard_id: int, node_id: str) -> CopyContents:

@@ -11,9 +11,9 @@ import psutil
 from draftmark.cluster import admin
 from draftmark.cluster.directory import ClusterDirectory, read_cluster_file
 from draftmark.config import ProcessConfig
-from draftmark.controller.health import assess_training, read_published_manifest
+from draftmark.controller.health import assess_training, list_under_replicated_shards, read_published_manifest
 from draftmark.controller.membership import is_move_in_progress
-from draftmark.controller.view import TableView
+from draftmark.controller.view import Manifest, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.replication.survey import Problem, describe_training, survey_nodes
@@ -78,15 +78,16 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
     try:
         async with admin.open_admin_context(config) as context:
             topology = context.topology
-            survey, member_health, view_problems = await asyncio.gather(
-                survey_nodes(context), context.coordinator.check_members(), _list_view_problems(context)
+            survey, member_health, (manifest, view_problems) = await asyncio.gather(
+                survey_nodes(context), context.coordinator.check_members(), _inspect_view(context)
             )
     except DraftmarkError as error:
         return ClusterStatus(coordinator_error=error.message)
     replica_counts = admin.count_replicas(topology)
     primary_counts = Counter(epoch.primary for epoch in topology.epochs.values())
     controller = topology.controller.node_id if topology.controller else None
-    under_replicated, problems = survey.list_under_replicated_shards(topology), survey.list_problems(member_health)
+    under_replicated = list_under_replicated_shards(survey, topology, manifest)
+    problems = survey.list_problems(member_health)
     states = survey.get_node_states(problems)
     problems += view_problems
     has_failures = under_replicated or controller not in states or _has_fault(problems)
@@ -114,11 +115,13 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
     )
 
 
-async def _list_view_problems(context: ProcessContext) -> list[Problem]:
+async def _inspect_view(context: ProcessContext) -> tuple[Manifest, list[Problem]]:
     try:
         manifest = await asyncio.wait_for(read_published_manifest(context), _MANIFEST_TIMEOUT_S)
     except (DraftmarkError, TimeoutError):
-        return [Problem("unreadable_view", "coordinator", "no node serves the manifest of the published view")]
+        return Manifest(), [
+            Problem("unreadable_view", "coordinator", "no node serves the manifest of the published view")
+        ]
     problems = [
         Problem("lagging_shard", f"shard-{shard_id}", f"shard-{shard_id} lags, so answers are partial")
         for shard_id in sorted(manifest.lagging_shards)
@@ -127,7 +130,7 @@ async def _list_view_problems(context: ProcessContext) -> list[Problem]:
         state, cause = assess_training(manifest.tables.get(schema.table_id, TableView()))
         if cause:
             problems.append(describe_training(name, state, cause))
-    return problems
+    return manifest, problems
 
 
 def _has_fault(problems: list[Problem]) -> bool:

@@ -4,6 +4,8 @@ from typing import Literal
 
 from draftmark.controller.view import VIEW_KEY, Manifest, ModelKind, TableView, ViewRecord, decode_manifest, decode_view
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.topology import Topology
+from draftmark.replication.survey import Survey
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import MIN_COPY_COUNT, FileDownload
 
@@ -35,6 +37,16 @@ def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
             f"these group columns as ordinary columns: {', '.join(table.coarsening.omitted_columns)}"
         )
     return "ok", None
+
+
+def list_under_replicated_shards(survey: Survey, topology: Topology, manifest: Manifest) -> list[int]:
+    """A model can cover the rows of any shard, so all count while a model file has a single copy and could have two."""
+    up_ids = {node_id for node_id in topology.nodes if survey.reports.get(node_id)}
+    required_count = min(MIN_COPY_COUNT, sum(not topology.nodes[node_id].is_draining for node_id in up_ids))
+    # A file without holders is on any node. The shards of a holder that is down count by themselves.
+    if any(0 < len(file.holders) < required_count for file in manifest.iterate_files()):
+        return sorted(topology.shards)
+    return survey.list_under_replicated_shards(topology)
 
 
 async def fetch_manifest(context: ProcessContext, view: ViewRecord) -> Manifest:

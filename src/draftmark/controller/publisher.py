@@ -70,7 +70,7 @@ class Publisher:
         )
         self._collector = DeltaCollector(context, self._updater.delta_schedulers, shard_client)
         self._reclaimer = RowReclaimer(context, shard_client)
-        self._records = TableRecords(term, context.copies)
+        self._records = TableRecords(term)
         self._auditor = FileAuditor(context, distributor, liveness)
         self._demand_changed = Signal()
         self._staging_changed = Signal()
@@ -316,8 +316,7 @@ class Publisher:
         if not self._revisions[VIEW_KEY]:
             await self._require_awaited_shards(manifest)
         view = encode_view(ViewRecord(tick, staged[1]))
-        await self._records.store_recovery_view(view)
-        await self._copy_view(view, manifest.get_cut(tick))
+        await self._copy_view(view, tick, manifest)
         self._copied = staged
         await self._write_key(VIEW_KEY, view, {})
         self._published, self._published_tick = staged, tick
@@ -328,20 +327,28 @@ class Publisher:
             message = f"the nodes that the rebuild lacked may have served shards {sorted(shard_ids)} at a later tick"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start them, or run recover-shard")
 
-    async def _copy_view(self, view: bytes, cut: Cut) -> None:
+    async def _copy_view(self, view: bytes, tick: int, manifest: Manifest) -> None:
         """With too few copies, only shards with a write quorum in their domains may advance; see cluster/rebuild.py."""
         copies, topology = self._context.copies, self._context.topology
-        revision = max((topology.get_revision(get_table_key(name)) for name in topology.tables), default=0)
+        revision = await self._records.store_recovery_view(view)
+        revision = max([revision, *(topology.get_revision(get_table_key(name)) for name in topology.tables)])
         omitted_ids = await copies.copy_view(view, revision, lambda: self._suspects.unreachable_ids)
         if not omitted_ids or self._published is None:
             return
-        published = self._published[0].get_cut(self._published_tick)
-        advanced = [each for key, each in topology.epochs.items() if cut.get_tick(key) > published.get_tick(key)]
+        previous = self._published[0]
+        start, end = previous.get_cut(self._published_tick), manifest.get_cut(tick)
+        has_deletion = any(
+            table.deletions.count > previous.tables.get(key, TableView()).deletions.count
+            for key, table in manifest.tables.items()
+        )
+        advanced = [
+            each for key, each in topology.epochs.items() if has_deletion or end.get_tick(key) > start.get_tick(key)
+        ]
         if not all(has_write_quorum(each.members, set(each.members) - omitted_ids) for each in advanced):
             try:
                 await copies.copy_view(view, revision)
             except DraftmarkError as error:  # The next term continues from the published view.
-                raise Resignation(f"tick {cut.tick} cannot be published: {error}") from None
+                raise Resignation(f"tick {tick} cannot be published: {error}") from None
 
     async def _write_key(self, key: str, value: bytes, other_writes: Mapping[str, bytes]) -> None:
         """Compare and swap, so that a write whose outcome was unknown cannot overwrite a later one."""

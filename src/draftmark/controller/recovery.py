@@ -24,7 +24,6 @@ from draftmark.controller.view import (
 )
 from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.copies import CopyClient
 from draftmark.coordinator.records import EpochRecord, decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method
@@ -45,10 +44,10 @@ _RETRY_DELAY_S = 0.1
 class TableRecords:
     """Keeps in the coordinator the parts of the manifest that the rows do not determine."""
 
-    def __init__(self, term: Term, copies: CopyClient) -> None:
+    def __init__(self, term: Term) -> None:
         self._term = term
-        self._copies = copies
-        self._copied_values: dict[str, bytes] = {}
+        self._recovery_revision = 0
+        self._recovery_values: dict[str, bytes] = {}
         self._values: dict[str, bytes] = {}
 
     async def load_records(self) -> None:
@@ -74,11 +73,12 @@ class TableRecords:
             await self._commit_writes(writes)
         self._values = values
 
-    async def store_recovery_view(self, view: bytes) -> None:
-        """Call this before `view` is published, so that a rebuilt coordinator brings back no row that it omits."""
-        if self._values != self._copied_values:
-            await self._copies.wait_for_copies(await self._commit_writes({RECOVERY_VIEW_KEY: view}))
-            self._copied_values = self._values
+    async def store_recovery_view(self, view: bytes) -> int:
+        """Return the revision that copies need, so that a rebuilt coordinator brings back no row that `view` omits."""
+        if self._values != self._recovery_values:
+            self._recovery_revision = await self._commit_writes({RECOVERY_VIEW_KEY: view})
+            self._recovery_values = self._values
+        return self._recovery_revision
 
     async def _commit_writes(self, writes: Mapping[str, bytes | None]) -> int:
         if (revision := await self._term.commit_transaction({}, writes)) is None:

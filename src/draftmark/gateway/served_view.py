@@ -61,6 +61,10 @@ class ServedView:
     _loaded: LoadedManifest
 
     @property
+    def manifest(self) -> Manifest:
+        return self._loaded.manifest
+
+    @property
     def lagging_shards(self) -> dict[int, int | None]:
         return self._loaded.manifest.lagging_shards
 

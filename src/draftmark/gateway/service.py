@@ -13,6 +13,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.access import Privilege, Role
+from draftmark.controller.health import list_under_replicated_shards
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import ResultT
@@ -300,7 +301,8 @@ class GatewayService:
             await self._catalog.refresh(1.0)
             if not max_survey_age_s:
                 await self._context.topology.refresh()
-            under_replicated_count = len(survey.list_under_replicated_shards(self._context.topology))
+            manifest = self._view_cache.latest_view.manifest
+            under_replicated_count = len(list_under_replicated_shards(survey, self._context.topology, manifest))
             view = await self._view_cache.acquire_view(0, 1.0)
         except DraftmarkError:
             view = self._view_cache.latest_view

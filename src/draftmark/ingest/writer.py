@@ -59,7 +59,7 @@ from draftmark.storage.commands import (
     RowsAppended,
     TooManyBatches,
 )
-from draftmark.storage.shard_state import ABANDONED_TICK, MAX_TICK
+from draftmark.storage.shard_state import ABANDONED_TICK, LOST_TICK, MAX_TICK
 from draftmark.storage_types import ARROW_TYPES
 
 CHUNK_BYTES = 8 << 20
@@ -277,6 +277,9 @@ class BatchWriter:
                     ErrorCode.IDEMPOTENCY_CONFLICT, f"Idempotency-Key {batch.idempotency_key!r} is new"
                 )
             assert isinstance(result, BatchOpened | BatchFinished)
+            if isinstance(result, BatchFinished) and result.last_tick == LOST_TICK:
+                self._check_not_lost(batch, result)
+                return result.first_tick, result.first_tick
             if result.digest != batch.digest:
                 message = (
                     f'Idempotency-Key {batch.idempotency_key!r} was used on table "{batch.schema.name}" with other rows'
@@ -344,13 +347,18 @@ class BatchWriter:
         """A stream is exempt: it retries only its last batch, and must continue after the accepted loss."""
         if batch.is_stream:
             return
-        for lost in list_lost_ticks(self._context.topology):
-            if lost.after_tick < record.last_tick <= lost.through_tick:
-                raise DraftmarkError(
-                    ErrorCode.ALREADY_EXISTS,
-                    f"the recovery of shard-{lost.shard_id} may have lost a part of the batch with Idempotency-Key "
-                    f"{batch.idempotency_key!r}; delete its rows and use a new key, or TRUNCATE the table first",
-                )
+        origin, tick = batch.schema.origin, record.last_tick
+        if origin and tick <= origin.tick:  # A restore has stored the rows again.
+            tick = origin.finished_tick
+        lost_ticks = list_lost_ticks(self._context.topology)
+        shards = [f"shard-{each.shard_id}" for each in lost_ticks if each.after_tick < tick <= each.through_tick]
+        if shards or record.last_tick == LOST_TICK:
+            raise DraftmarkError(
+                ErrorCode.ALREADY_EXISTS,
+                f"the recovery of {shards[0] if shards else 'a shard before the backup'} may have lost a part of the "
+                f"batch with Idempotency-Key {batch.idempotency_key!r}; delete its rows and use a new key, or TRUNCATE "
+                "the table first",
+            )
 
     async def _propose_routing(self, batch: _Batch, maps: RoutingMaps) -> Routing:
         """Return the routing that the batch gets unless an earlier attempt has recorded one."""

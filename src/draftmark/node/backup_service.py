@@ -4,7 +4,7 @@ import asyncio
 import os
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from functools import lru_cache, partial
@@ -23,6 +23,7 @@ from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.replication.client import ShardClient
+from draftmark.replication.override import LostTicks, list_lost_ticks
 from draftmark.rpc import Method
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation, parse_checksum
@@ -30,6 +31,7 @@ from draftmark.storage.backup_rows import encode_parquet_files, read_batch
 from draftmark.storage.batch_archive import pack_records
 from draftmark.storage.shard_state import (
     ABANDONED_TICK,
+    LOST_TICK,
     MAX_TICK,
     MIN_OWNER_TAG,
     OpenRecord,
@@ -141,6 +143,19 @@ def _select_records(records: np.ndarray, owner_tags: np.ndarray, period: QuietPe
     return np.concatenate([permanent, ordinary])
 
 
+def _mark_lost_records(records: np.ndarray, lost_ticks: list[LostTicks], schemas: list[TableSchema]) -> np.ndarray:
+    """Set LOST_TICK in `records` as `BatchWriter._check_not_lost` would decide, and return the mask of those."""
+    ticks, is_lost = records["last_tick"].copy(), np.zeros(len(records), np.bool_)
+    for schema in schemas if lost_ticks else ():
+        if origin := schema.origin:
+            is_owned = np.isin(records["expiry_age_us"], list(map(compute_owner_tag, schema.record_owner_ids)))
+            ticks[is_owned & (ticks <= origin.tick)] = origin.finished_tick
+    for lost in lost_ticks:
+        is_lost |= (lost.after_tick < ticks) & (ticks <= lost.through_tick)
+    records["last_tick"][is_lost] = LOST_TICK
+    return is_lost
+
+
 class _BackupService:
     def __init__(self, context: ProcessContext, host: ReplicaHost) -> None:
         self._context = context
@@ -226,11 +241,22 @@ class _BackupService:
             if record.table_id in request.owner_ids and record.routing.batch_id not in open_ids
         }
         tags = np.array(list(map(compute_owner_tag, request.owner_ids)), np.int64)
+        await (topology := self._context.topology).refresh()
+        lost_ticks, schemas = list_lost_ticks(topology), list(topology.tables.values())
+        stored_keys = store.open_stored_keys() if lost_ticks else iter(())
+
+        def generate_records() -> Iterator[np.ndarray]:
+            for part in stored_keys:  # They stand for the records that their home shards may have lost.
+                records = part.copy()
+                yield _select_records(records[_mark_lost_records(records, lost_ticks, [])], tags, period, state.age_us)
+            for part in chain(archived_records, [pack_records(state.finished_records | abandoned)]):
+                _mark_lost_records(records := _select_records(part, tags, period, state.age_us), lost_ticks, schemas)
+                yield records
 
         def write_records() -> ExportRecordsResponse:
             file_sizes, partial_count = {}, 0
-            for part in chain(archived_records, [pack_records(state.finished_records | abandoned)]):
-                if len(records := _select_records(part, tags, period, state.age_us)):
+            for records in generate_records():
+                if len(records):
                     content = zstandard.ZstdCompressor(write_checksum=True).compress(records.tobytes())
                     name = request.location.write_checksummed_file(request.name_prefix, ".zst", content)
                     file_sizes[name] = len(content)

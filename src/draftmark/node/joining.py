@@ -50,7 +50,13 @@ async def create_or_join_cluster(coordinator: Coordinator) -> bytes:
     """Return the incarnation. An empty coordinator gets a new cluster, unless other nodes wait for its rebuild."""
 
     async def create_cluster(incarnation: Entry | None) -> None:
-        if incarnation or not await coordinator.list_keys(WAITING_NODES_PREFIX):
+        if keys := [] if incarnation else await coordinator.list_keys(WAITING_NODES_PREFIX):
+            logger.warning(
+                "%s has offered the data of an earlier cluster; run `draftmark cluster rebuild-coordinator`, or to "
+                "create a new cluster, erase the coordinator after every node",
+                keys[0].removeprefix(WAITING_NODES_PREFIX),
+            )
+        else:
             await commit_upgrade(coordinator, incarnation or Entry(uuid.uuid4().hex.encode(), 0))
 
     return await wait_for_incarnation(coordinator, create_cluster)

@@ -53,6 +53,11 @@ SMALL_JOB_HOLD_S = 2.0  # After this long, a step of a small job no longer delay
 _DISK_THREAD_COUNT = 8
 
 
+def serve_model_reads(context: ProcessContext) -> None:
+    """Serve the stored files until `open_model_service` takes over."""
+    context.rpc_server.register(READ_MODEL_CHUNK, _FileService(context, FileDistributor(context)).read_chunk)
+
+
 @contextlib.asynccontextmanager
 async def open_model_service(context: ProcessContext, host: ReplicaHost) -> AsyncIterator[FileDistributor]:
     """Yield the distributor through which this node stores the files that it builds."""

@@ -68,7 +68,7 @@ class Activator:
             await self._is_requested.wait()
             registration = self._context.registration
             await _write_activation(self._directory, registration)
-            await _update_record(self._context, registration, activation=registration)
+            await _update_record(self._context, self._context.process_name, registration, activation=registration)
             self._is_active = True
 
 
@@ -93,7 +93,7 @@ async def register_directory(
     existing, path = context.topology.nodes.get(context.process_name), directory.path / "registration.json"
     if existing and existing.registration != NO_REGISTRATION and not is_empty:
         is_replaced = not path.exists() or path.read_bytes() != encode_record(existing.registration)
-        if is_replaced and await _probe_registered_process(context):
+        if is_replaced and await probe_registered_process(context, existing.node_id):
             raise DraftmarkError(
                 ErrorCode.ALREADY_EXISTS,
                 f"data_directory {directory.path} has been replaced by the process that runs as {existing.node_id} at "
@@ -115,21 +115,20 @@ async def answer_probes(context: ProcessContext) -> None:
     context.topology.add_listener(has_changed.set)
     while True:
         has_changed.clear()
-        await _update_record(context, context.registration, is_probed=False)
+        await _update_record(context, context.process_name, context.registration, is_probed=False)
         await has_changed.wait()
 
 
-async def _probe_registered_process(context: ProcessContext) -> bool:
-    """Return whether it runs. The probe goes through the coordinator, because both may advertise the same address."""
-    nodes, node_id = context.topology.nodes, context.process_name
-    await _update_record(context, nodes[node_id].registration, is_probed=True)
+async def probe_registered_process(context: ProcessContext, node_id: str) -> bool:
+    """Return whether it runs. The probe goes through the coordinator, because its address may not reach it."""
+    nodes = context.topology.nodes
+    await _update_record(context, node_id, nodes[node_id].registration, is_probed=True)
     await asyncio.sleep(_PROBE_TIMEOUT_S)
     return node_id in nodes and not nodes[node_id].is_probed
 
 
-async def _update_record(context: ProcessContext, registration: Registration, **changes: Any) -> None:
-    topology, node_id = context.topology, context.process_name
-    key = get_node_key(node_id)
+async def _update_record(context: ProcessContext, node_id: str, registration: Registration, **changes: Any) -> None:
+    topology, key = context.topology, get_node_key(node_id)
     while (node := topology.nodes.get(node_id)) and node.registration == registration:
         if (record := replace(node, **changes)) == node:
             return

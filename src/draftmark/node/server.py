@@ -20,7 +20,7 @@ from draftmark.node.backup_service import open_backup_service
 from draftmark.node.coordinator_copy import open_copy_service, register_acceptance_service, store_node_records
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.joining import join_cluster, verify_coordinator
-from draftmark.node.model_service import open_model_service
+from draftmark.node.model_service import open_model_service, serve_model_reads
 from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
@@ -52,7 +52,9 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
 async def _serve_node(config: NodeConfig, directory: DataDirectory, coordinator: Coordinator) -> None:
     async with open_context(config, coordinator) as context:
         await verify_coordinator(context, directory)
+        # Gateways need only these two, so they answer while the coordinator refuses this node's registration.
         register_acceptance_service(context, directory)
+        serve_model_reads(context)
         await _run_services(context, directory)
 
 

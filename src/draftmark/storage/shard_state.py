@@ -53,6 +53,7 @@ MAX_OPEN_BATCH_COUNT = 100_000
 MAX_TICK = 2**63 - 1
 MIN_OWNER_TAG = 2**62  # No shard reaches this age.
 ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
+LOST_TICK = -1  # In a backup, the last tick of a batch of which an override may have lost a part. It has no digest.
 PACKED_RECORD = struct.Struct("<16s16sqqq")  # A batch key and its FinishedRecord.
 
 
@@ -287,7 +288,9 @@ class ShardState(msgspec.Struct):
                 self.stored_pieces.pop(key, None)  # Keeps the order of expiry.
                 self.stored_pieces[key] = (self.open_tick, self.age_us + PIECE_RETENTION_US)
             if is_new and piece.batch_key:
-                expiry_age_us = MAX_TICK if piece.is_key_permanent else self.age_us + BATCH_RETENTION_US
+                expiry_age_us = self.age_us + BATCH_RETENTION_US
+                if piece.is_key_permanent:
+                    expiry_age_us = compute_owner_tag(command.schema.table_id)
                 self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, self.open_tick, expiry_age_us)
             ticks.append(self.open_tick if is_new else tick)
             new_pieces.append((piece.row_count, is_new))

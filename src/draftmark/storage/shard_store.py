@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -17,7 +18,7 @@ from draftmark.scan.predicates import collect_columns, match_rows, order_conjunc
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
-from draftmark.storage.batch_archive import BatchArchive
+from draftmark.storage.batch_archive import BatchArchive, pack_records
 from draftmark.storage.checkpoints import (
     SNAPSHOT_MANIFEST_SUFFIX,
     Checkpoint,
@@ -231,12 +232,15 @@ class ShardStore:
 
     def open_batch_records(self) -> tuple[ShardState, Iterator[np.ndarray]]:
         """Return a copy of the state, and the records of each archive, oldest first, which any thread may read."""
+        return self._state.copy_state(), self._read_archives(self._checkpoint.archives)
 
-        def read_archives(archives: list[BatchArchive]) -> Iterator[np.ndarray]:
-            with self._detect_damage():
-                yield from (archive.read_records() for archive in archives)
+    def open_stored_keys(self) -> Iterator[np.ndarray]:
+        """Return the records of `ShardState.stored_keys`, which any thread may read."""
+        return chain(self._read_archives(self._checkpoint.key_archives), [pack_records(self._state.stored_keys)])
 
-        return self._state.copy_state(), read_archives(self._checkpoint.archives)
+    def _read_archives(self, archives: list[BatchArchive]) -> Iterator[np.ndarray]:
+        with self._detect_damage():
+            yield from (archive.read_records() for archive in archives)
 
     def describe_segments(self, table_id: str) -> SegmentStatistics:
         blocks = self._buffers[table_id].unflushed if table_id in self._buffers else []

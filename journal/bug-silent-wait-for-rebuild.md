@@ -1,0 +1,13 @@
+# An empty node waited silently for a rebuild that nobody intended
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** To start over, an operator erased etcd and then the nodes. They logged nothing and created no cluster.
+
+**Cause.** Before they were erased, the nodes had offered their data to the empty coordinator.
+
+**Fix.** The node logs who made the offer, and both ways to continue. It still waits: the node that made the offer may only be down.
+
+**Cost.** None.
+
+**Test.** `test_empty_node_names_the_waiting_nodes_that_keep_it_from_creating_a_cluster` in `tests/views/test_lost_coordinator_data.py`.

@@ -1,0 +1,33 @@
+"""When the status says that any one node may stop."""
+
+from draftmark.cluster import admin
+from draftmark.cluster.status import collect_status
+from draftmark.coordinator.context import open_context
+from draftmark.replication.client import ShardClient
+from draftmark.storage.model_transfer import FileDistributor
+from tests import waiting
+from tests.views.harness import run_scenario, wait_until
+from tests.views.test_lost_coordinator_data import ADMIN_CONFIG
+
+
+def test_grown_cluster_is_unhealthy_until_its_model_files_have_been_copied(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def are_rows_replicated():
+            return not await client.count_under_replicated_shards()
+
+        async def is_healthy():
+            return (await collect_status(ADMIN_CONFIG)).is_healthy
+
+        monkeypatch.setattr(admin, "open_admin_context", lambda config: open_context(config, cluster.coordinator))
+        schema, client = await cluster.create_table(), ShardClient(cluster.context)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        with monkeypatch.context() as patch:
+            patch.setattr(FileDistributor, "_choose_candidates", lambda _, holders: [] if holders else ["node-0"])
+            cluster.start_node("node-1")
+            cluster.start_node("node-2")
+            await waiting.wait_until(lambda: len(cluster.context.topology.nodes) == 3)
+            await wait_until(are_rows_replicated)
+            assert not await is_healthy()
+        await wait_until(is_healthy)
+
+    run_scenario(tmp_path, scenario, node_count=1)
