@@ -6,7 +6,7 @@
 
 **Cause.** Before they were erased, the nodes had offered their data to the empty coordinator.
 
-**Fix.** The node logs who made the offer, and both ways to continue. It still waits: the node that made the offer may only be down.
+**Fix.** An empty node withdraws its own offer. It still waits for those of others, which may only be down, and logs how to continue.
 
 **Cost.** None.
 

@@ -223,8 +223,7 @@ def test_empty_node_names_the_waiting_nodes_that_keep_it_from_creating_a_cluster
         await coordinator.commit_transaction({}, {"waiting_nodes/node-7": b"{}"})
         joining = asyncio.create_task(create_or_join_cluster(coordinator))
         await waiting.wait_until(lambda: "node-7" in caplog.text and "erase the coordinator" in caplog.text, 10)
-        await coordinator.commit_transaction({}, {"waiting_nodes/node-7": None})
-        assert await joining
+        assert await create_or_join_cluster(coordinator, "node-7") == await joining
 
     asyncio.run(run())
 

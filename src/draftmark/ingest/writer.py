@@ -348,7 +348,7 @@ class BatchWriter:
         if batch.is_stream:
             return
         origin, tick = batch.schema.origin, record.last_tick
-        if origin and tick <= origin.tick:  # A restore has stored the rows again.
+        if origin and tick <= origin.tick - origin.tick_offset:  # A restore has stored the rows again.
             tick = origin.finished_tick
         lost_ticks = list_lost_ticks(self._context.topology)
         shards = [f"shard-{each.shard_id}" for each in lost_ticks if each.after_tick < tick <= each.through_tick]

@@ -149,7 +149,7 @@ def _mark_lost_records(records: np.ndarray, lost_ticks: list[LostTicks], schemas
     for schema in schemas if lost_ticks else ():
         if origin := schema.origin:
             is_owned = np.isin(records["expiry_age_us"], list(map(compute_owner_tag, schema.record_owner_ids)))
-            ticks[is_owned & (ticks <= origin.tick)] = origin.finished_tick
+            ticks[is_owned & (ticks <= origin.tick - origin.tick_offset)] = origin.finished_tick
     for lost in lost_ticks:
         is_lost |= (lost.after_tick < ticks) & (ticks <= lost.through_tick)
     records["last_tick"][is_lost] = LOST_TICK

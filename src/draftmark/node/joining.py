@@ -46,11 +46,14 @@ _COPY_PAGE_KEY_COUNT = 64
 _RETRY_DELAY_S = 0.5
 
 
-async def create_or_join_cluster(coordinator: Coordinator) -> bytes:
+async def create_or_join_cluster(coordinator: Coordinator, empty_node_id: str = "") -> bytes:
     """Return the incarnation. An empty coordinator gets a new cluster, unless other nodes wait for its rebuild."""
 
     async def create_cluster(incarnation: Entry | None) -> None:
-        if keys := [] if incarnation else await coordinator.list_keys(WAITING_NODES_PREFIX):
+        keys = [] if incarnation else await coordinator.list_keys(WAITING_NODES_PREFIX)
+        if (own_key := WAITING_NODES_PREFIX + empty_node_id) in keys:  # The data that it offered has been erased.
+            await coordinator.commit_transaction({}, {own_key: None})
+        elif keys:
             logger.warning(
                 "%s has offered the data of an earlier cluster; run `draftmark cluster rebuild-coordinator`, or to "
                 "create a new cluster, erase the coordinator after every node",
@@ -65,7 +68,7 @@ async def create_or_join_cluster(coordinator: Coordinator) -> bytes:
 async def join_cluster(config: NodeConfig, directory: DataDirectory, coordinator: Coordinator) -> bytes:
     """Like `create_or_join_cluster`, but a node that has been in a cluster waits for an empty coordinator's rebuild."""
     if (identity := directory.read_identity()) is None:
-        return await create_or_join_cluster(coordinator)
+        return await create_or_join_cluster(coordinator, config.node_id)
     server, key, record = RpcServer(config.secret, config.tls), WAITING_NODES_PREFIX + config.node_id, b""
 
     async def offer_inventory() -> None:
