@@ -10,10 +10,25 @@ from draftmark.bench.accuracy import SmallTable
 from draftmark.errors import DraftmarkError, ErrorCode
 from tests.model.local_table import LocalTable, create_rows
 from tests.model.model_helpers import draw_zipf, encode_text, infer_table
+from tests.sweep.states import iterate_states
+from tests.sweep.tables import RandomTable
 
 ROW_COUNT = 200_000
 IS_LOSS = "status = '1' AND cost > 500"
 TOP_LANES = "SELECT lane, AVG(cost) AS a FROM events WHERE weight > 300 GROUP BY 1 ORDER BY {} LIMIT 3"
+BY_LANE = "FROM events WHERE weight > 100 GROUP BY 1"
+AVERAGES = f"SELECT lane, AVG(cost) AS a {BY_LANE}"
+LARGE_LANES = tuple(map(str, range(3, 60)))
+STEP_FUNCTIONS = [
+    "COUNT(*) > 12",
+    "COUNT(*) / 10",
+    "floor(AVG(cost) / 50)",
+    "round(AVG(cost)::numeric, -2)",
+    "(AVG(cost) / 50)::int",
+    "greatest(AVG(cost), 450)",
+    "CASE WHEN AVG(cost) > 450 THEN 'high' ELSE 'low' END",
+    "CASE WHEN AVG(cost) > 450 THEN COUNT(*) END",
+]
 RATES = SmallTable(*create_rows("CREATE TABLE rates (status TEXT, rate BIGINT)", ["0", "1"], [2, 3]))
 
 
@@ -28,6 +43,11 @@ def build_table(state="settled"):
         "weight": random.lognormal(5, 1, ROW_COUNT),
     }
     return LocalTable.build_in_state(state, *infer_table(columns, "lane"), RATES)
+
+
+def estimate_narrowly(table, aggregation):
+    """Many of these intervals miss, but their hard limits hold."""
+    return table.model_set.estimate_groups(aggregation, confidence=0.95, widening=0.001)
 
 
 def assert_needs_exact(table, sql):
@@ -74,6 +94,48 @@ def test_truth_value_without_width_needs_a_certain_row(output):
     assert len(outcomes) > 100 and all(outcomes)
 
 
+@pytest.mark.parametrize("state", ["settled", "streaming"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        *(f"SELECT lane AS k, {output} AS a0 {BY_LANE}" for output in STEP_FUNCTIONS),
+        f"SELECT lane AS k, n > 12 AS a0 FROM (SELECT lane, COUNT(*) AS n {BY_LANE}) q ORDER BY n DESC",
+        f"SELECT lane AS k, COUNT(*) FILTER (WHERE a > 450) AS a0 FROM ({AVERAGES}) q GROUP BY 1",
+        f"SELECT lane AS k, COUNT(*) AS a0 FROM ({AVERAGES}) q WHERE a > 450 GROUP BY 1",
+        f"SELECT lane AS k, a > 450 AS a0 FROM ({AVERAGES}) q UNION ALL SELECT 'all', true",
+        f"SELECT lane AS k, rank() OVER (ORDER BY AVG(cost)) AS a0 {BY_LANE} HAVING lane IN {LARGE_LANES}",
+    ],
+)
+def test_step_function_of_estimates_is_certain_only_with_proof(state, sql):
+    table = build_table(state)
+    result = table.execute_plan(table.plan_query(sql), partial(estimate_narrowly, table))
+    expected_values = {row["k"]: row["a0"] for row in table.answer_from_rows(sql).table.to_pylist()}
+    rows = result.table.to_pylist()
+    assert all(row["may_be_empty"] for row in rows if row["k"] not in expected_values)
+    wrong_rows = [row for row in rows if row["a0"] != expected_values.get(row["k"])]
+    assert wrong_rows
+    assert not [
+        row for row in wrong_rows if row["k"] in expected_values and row["a0_low"] == row["a0"] == row["a0_high"]
+    ]
+
+
+def test_hard_limits_prove_a_comparison_and_a_rounded_estimate_meets_max_error():
+    rows = "FROM events WHERE lane = '0' AND weight > 100"
+    build_table().assert_exact_answer(f"SELECT COUNT(*) > 1000, SUM(cost) > 0, least(COUNT(*), 5) {rows}")
+    result = build_table().answer_from_models(f"SELECT round(AVG(cost)::numeric, -3) {rows}")
+    assert list(result.table.to_pylist()[0].values()) == [1000, 999, 1001] and result.max_relative_error == 0.001
+
+
+def test_unproven_value_selects_no_rows_and_raises_no_error():
+    average = "(SELECT floor(AVG(cost) / 2000) FROM events WHERE weight > 100)"
+    assert_needs_exact(build_table(), f"SELECT COUNT(*) FROM events WHERE cost > {average}")
+    assert_needs_exact(build_table(), f"SELECT COUNT(*) / {average} FROM events")
+    lanes = f"SELECT lane {BY_LANE} HAVING lane IN {LARGE_LANES} AND AVG(cost) > 200"
+    assert_needs_exact(build_table(), f"SELECT COUNT(*) FROM events WHERE lane IN ({lanes})")
+    with pytest.raises(DraftmarkError, match=r"^division by zero"):
+        build_table().answer_from_models("SELECT 1 / (COUNT(*) / 1000000) FROM events WHERE weight > 100")
+
+
 @pytest.mark.parametrize("operation", ["= 7", "<> 0", "IN (7, 8)", "% 4", "/ 4.0"])
 def test_bounds_of_a_value_without_an_estimate_hold_through_operators(operation):
     value = f"CASE WHEN COUNT(*) FILTER (WHERE {IS_LOSS}) > 0 THEN 7 END"
@@ -102,8 +164,7 @@ def test_count_under_a_row_expression_is_not_clipped_to_zero_width():
     """With such narrow error terms, some intervals lie outside the hard limits."""
     table = build_table()
     sql = "SELECT lane, COUNT(*) AS n FROM events WHERE cost <> weight AND weight > 2000 GROUP BY 1"
-    estimate = partial(table.model_set.estimate_groups, confidence=0.95, widening=0.001)
-    result = table.execute_plan(table.plan_query(sql), estimate)
+    result = table.execute_plan(table.plan_query(sql), partial(estimate_narrowly, table))
     expected_counts = {row["lane"]: row["n"] for row in table.answer_from_rows(sql).table.to_pylist()}
     for row in result.table.to_pylist():
         assert row["n_low"] < row["n_high"] or row["n"] == expected_counts.get(row["lane"], 0)
@@ -122,6 +183,13 @@ def test_deviation_of_large_values_is_not_rounded():
     table = LocalTable.build_in_state("points", *infer_table({"x": values}))
     (row,) = table.answer_from_models("SELECT STDDEV(x) FROM events").table.to_pylist()
     assert list(row.values()) == pytest.approx([np.std(values - 1.8e12, ddof=1)] * 3, rel=1e-9)
+
+
+def test_deviation_within_a_bin_of_large_values_does_not_cancel():
+    table = next(view for state, view in iterate_states(RandomTable(7006), 1) if state == "extended")
+    sql = "SELECT STDDEV(integer_5) AS v FROM events"
+    (row,) = table.answer_from_models(sql).table.to_pylist()
+    assert row["v_low"] <= table.answer_from_rows(sql).table["v"][0].as_py() <= row["v_high"]
 
 
 @pytest.mark.parametrize("suffix", ["", "+ 2"])

@@ -80,6 +80,10 @@ AGGREGATE_RULES = [
     Rule(0.5, ALL_KINDS, "COUNT(*) - COUNT({c}); 100.0 * COUNT(*) / (SELECT COUNT(*) FROM events)"),
     Rule(1, NUMBERS, "MAX({c}){filter} {op} {v}; MIN({c}) = MAX({c}); AVG({c}) IS NULL", "hard"),
     Rule(0.5, ALL_KINDS, "MAX(CASE WHEN {condition} THEN 1 ELSE 0 END); MAX(CASE WHEN {condition} THEN 1 END)"),
+    Rule(1.5, NUMBERS, "AVG({c}) {op} {v}; SUM({c}){filter} {op} 0; median({c}) > {v}; greatest(AVG({c}), {v})"),
+    Rule(1.5, NUMBERS, "round(AVG({c})); floor(AVG({c}) / {width}); CASE WHEN AVG({c}) {op} {v} THEN COUNT(*) END"),
+    Rule(1.5, ALL_KINDS, "COUNT({c}){filter} / 100; least(COUNT(DISTINCT {c}), 30); COUNT(*){filter} {op} 40"),
+    Rule(0.5, ALL_KINDS, "CASE WHEN COUNT(*) > 40 THEN 'large' WHEN COUNT({c}) > 5 THEN 'small' END"),
     Rule(0.5, ("timestamp",), "AVG(extract(epoch FROM {c} - {twin})); AVG(extract(hour FROM {c}))"),
 ]
 JOINED_RULES = [Rule(1, NUMBERS, "SUM(rate); SUM({c} * rate)", "sum"), Rule(1, NUMBERS, "AVG(rate); COUNT(label)")]

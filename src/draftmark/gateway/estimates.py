@@ -20,6 +20,7 @@ def take_groups(estimates: GroupEstimates, indices: np.ndarray) -> GroupEstimate
         tuple(take_interval(interval, pa.array(indices)) for interval in estimates.measures),
         len(indices),
         None if estimates.may_be_empty is None else estimates.may_be_empty[indices],
+        limits={measure: limits[:, indices] for measure, limits in estimates.limits.items()},
     )
 
 
@@ -37,12 +38,14 @@ def replace_groups(estimates: GroupEstimates, key_index: int, keys: pa.Array, ex
     """Replace every group whose key at `key_index` is in `keys` with the groups of `exact`."""
     is_replaced = pc.is_in(estimates.keys[key_index], keys).to_numpy(zero_copy_only=False)
     kept = take_groups(estimates, np.flatnonzero(~is_replaced))
+    no_limits = np.broadcast_to([[-np.inf], [np.inf]], (2, exact.group_count))
     return GroupEstimates(
         tuple(pa.concat_arrays(_unify_types(pair)) for pair in zip(kept.keys, exact.keys, strict=True)),
         tuple(_append_exact_values(*pair) for pair in zip(kept.measures, exact.measures, strict=True)),
         kept.group_count + exact.group_count,
         concatenate_masks([kept.may_be_empty, None], [kept.group_count, exact.group_count], False),
         selection_error=estimates.selection_error,
+        limits={measure: np.hstack([limits, no_limits]) for measure, limits in kept.limits.items()},
     )
 
 

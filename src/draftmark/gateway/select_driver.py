@@ -15,7 +15,8 @@ import pyarrow as pa
 from draftmark.fair_share import FairExecutor, ResultT
 from draftmark.query_budget import ByteScope, CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.sql.aggregation import GroupEstimates
-from draftmark.sql.execution.executor import RowSource, SelectResult, execute_select
+from draftmark.sql.execution.executor import SelectResult, execute_select
+from draftmark.sql.execution.row_sources import RowSource
 from draftmark.sql.planning.plan import SelectPlan
 from draftmark.table_sizes import MAX_SLICE_BYTES, measure_decoded_table, measure_table
 

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -21,7 +22,7 @@ from draftmark.model.rollups.cube_answers import estimate_with_cubes
 from draftmark.model.rollups.distinct_counts import estimate_distinct_counts
 from draftmark.model.window_model import WindowHeader, WindowModel
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import Aggregation, GroupEstimates
+from draftmark.sql.aggregation import Aggregation, GroupEstimates, Measure
 
 
 def open_model(buffer: Any) -> Model:
@@ -35,8 +36,9 @@ def _estimate_groups(settings: Settings, index: TableIndex, aggregation: Aggrega
     if uses_expressions(aggregation):
         return estimate_with_expressions(index, aggregation, settings)
     evaluation = Evaluation(index, aggregation, settings)
-    intervals = bound_measures(evaluation, aggregation.measures)
-    return GroupEstimates(evaluation.keys, intervals, len(evaluation.listed), evaluation.may_be_empty)
+    limits: dict[Measure, np.ndarray] = {}
+    intervals = bound_measures(evaluation, aggregation.measures, limits if aggregation.needs_limits else None)
+    return GroupEstimates(evaluation.keys, intervals, len(evaluation.listed), evaluation.may_be_empty, limits=limits)
 
 
 class ModelSet:

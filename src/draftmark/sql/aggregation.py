@@ -4,7 +4,7 @@ Predicates are two-valued: the planner resolves NOT and SQL's NULL logic into `m
 Timestamps are UTC microseconds.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
@@ -175,6 +175,7 @@ class Aggregation(msgspec.Struct, frozen=True):
     measures: tuple[Measure, ...]
     top_groups: TopGroups | None = None
     value_partition: tuple[int, int] | None = None  # (index, count): a scan counts only those distinct values.
+    needs_limits: bool = False  # Asks a model for GroupEstimates.limits.
 
     def mark_existence_tests(self) -> "Aggregation":
         """Return this for use as some of a result's groups. Without keys, only its counts tell if it has a row."""
@@ -215,3 +216,4 @@ class GroupEstimates:
     may_be_empty: np.ndarray | None = None
     is_scan_preferred: bool = False  # Unless they meet max_error, a scan is worth as much time as after a refusal.
     selection_error: float = 0.0  # The relative margin by which an omitted group could beat one of the TopGroups.
+    limits: dict[Measure, np.ndarray] = field(default_factory=dict)  # Hard limits [(low, high), group], where known.

@@ -20,6 +20,8 @@ AGGREGATES = {"count": COUNT_AGGREGATE, "sum": SUM_AGGREGATE, "avg": AVG_AGGREGA
 _MIN_VALUE_SHARE = 0.01  # The estimate is NULL if it has no value, and under this share of its rows have one.
 _INTEGER_TOLERANCE = 1e-6
 
+Limits = dict[Measure, np.ndarray]
+
 
 @compile_hot_kernel
 def round_to_integers(result: np.ndarray) -> None:
@@ -56,10 +58,25 @@ def _find_exact_value_counts(evaluation: Evaluation, measure: Measure) -> np.nda
     return np.array([counts] * 3) if np.array_equal(counts, sums.get_moment("highs", VALID)) else None
 
 
-def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
+def _record_limits(evaluation: Evaluation, measure: Measure, counts: Pass, moment: int, limits: Limits | None) -> None:
+    """`moment` of `counts` counts the values. Its limits of rounded sums are statistical, and so are not used."""
+    if limits is None or measure.function in ("min", "max", "stddev"):
+        return
+    lows, certain_counts, highs = (counts.get_moment(name, moment) for name in ("lows", "certain_counts", "highs"))
+    count_limits = np.array([np.maximum(lows, certain_counts > 0), highs], np.float64)
+    if measure.function == "count" or measure.column is None:
+        limits[measure] = count_limits
+        return
+    factors = count_limits.clip(1) if measure.function == "sum" else np.ones_like(count_limits)
+    minimum, maximum = evaluation.get_plan(measure.filter).find_value_range(measure.column)
+    limits[measure] = np.array([(minimum * factors).min(0), (maximum * factors).max(0)])
+
+
+def _bound_count(evaluation: Evaluation, measure: Measure, limits: Limits | None) -> Interval:
     if (result := _find_exact_value_counts(evaluation, measure)) is None:
         counts = evaluation.count_values(measure.filter, measure.column)
         result = counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
+        _record_limits(evaluation, measure, counts, COUNT, limits)
         if measure.tests_existence:
             result[1] *= counts.find_certain_groups(COUNT)
     round_to_integers(result)
@@ -85,10 +102,11 @@ def _find_possible_nulls(evaluation: Evaluation, measure: Measure, counts: Pass,
     return ~counts.find_certain_groups(moment)
 
 
-def bound_measure(evaluation: Evaluation, measure: Measure) -> Interval:
+def bound_measure(evaluation: Evaluation, measure: Measure, limits: Limits | None = None) -> Interval:
+    """Also add the hard limits of `measure`, if they are known, to `limits`."""
     function, name = measure.function, measure.column
     if function == "count" or name is None:
-        return _bound_count(evaluation, measure)
+        return _bound_count(evaluation, measure, limits)
     summary = evaluation.index.summaries[name]
     is_whole_table = not evaluation.keys and evaluation.get_plan(measure.filter).boxes == [{}]
     if function in ("min", "max") and summary.extents and is_whole_table:
@@ -103,6 +121,7 @@ def bound_measure(evaluation: Evaluation, measure: Measure) -> Interval:
             result = bound_point_measure(
                 evaluation, measure, counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
             )
+    _record_limits(evaluation, measure, counts, moment, limits)
     value_type = pa.float64()
     if summary.type is not StorageType.DOUBLE and function in ("sum", "min", "max"):
         round_to_integers(result)
@@ -135,7 +154,9 @@ def _mark_nulls(
     return Interval(wrap_values(estimate, value_type, build_validity(has_estimate)), *bounds, may_be_null)
 
 
-def bound_measures(evaluation: Evaluation, measures: Sequence[Measure]) -> tuple[Interval, ...]:
+def bound_measures(
+    evaluation: Evaluation, measures: Sequence[Measure], limits: Limits | None = None
+) -> tuple[Interval, ...]:
     """Take the measures by filter and column, and counts of rows last, so that each pass runs once."""
     filter_ranks = {each: rank for rank, each in enumerate(dict.fromkeys(measure.filter for measure in measures))}
     ordered = sorted(measures, key=lambda each: (filter_ranks[each.filter], each.column is None, each.column or ""))
@@ -143,6 +164,6 @@ def bound_measures(evaluation: Evaluation, measures: Sequence[Measure]) -> tuple
     forecast = ModelForecast(len(measures), description, evaluation.setup_cpu_s)
     intervals = {}
     for measure in ordered:
-        intervals[measure] = bound_measure(evaluation, measure)
+        intervals[measure] = bound_measure(evaluation, measure, limits)
         forecast.finish_step()
     return tuple(intervals[measure] for measure in measures)

@@ -32,6 +32,7 @@ from draftmark.model.query.sampled_rows import (
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.window_model import WindowModel
 
+_CANCELLED_SHARE = 1e-13  # Of the mean square. A smaller variance is lost in the rounding of the sums.
 _CUT_BIN_BIAS = 0.3  # The standard deviation, per row in a cut bin.
 _UNRESOLVED_BIN_BIAS = 0.55  # The same if all those rows may pass, or all may fail.
 _ALMOST_CERTAIN = np.float32(0.999)
@@ -49,7 +50,8 @@ def describe_bins(model: WindowModel, name: str) -> PointValues:
     counts, is_null = np.maximum(bins.counts, 1), bins.counts == 0
     is_null[0] = True
     lows, highs = np.where(is_null, NULL_VALUE, bins.minima), np.where(is_null, NULL_VALUE, bins.maxima)
-    deviations = unit * np.sqrt(np.abs(bins.squares / counts - (bins.sums / counts) ** 2))
+    squares = bins.squares / counts
+    deviations = unit * np.sqrt(np.maximum(np.abs(squares - (bins.sums / counts) ** 2), _CANCELLED_SHARE * squares))
     has_sums = name in model.mixture.structure.encoding.measure_units
     means = np.fmin(np.fmax(unit * (bins.sums / counts), lows), highs) if has_sums else lows / 2 + highs / 2
     return PointValues(means, lows, highs, np.where(is_null, 0, np.fmin(deviations, highs / 2 - lows / 2)))

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Protocol, cast
+from typing import cast
 
 import numpy as np
 import pyarrow as pa
@@ -34,10 +34,13 @@ from draftmark.sql.evaluation.frames import (
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.vectors import require_exact
 from draftmark.sql.execution.cell_limit import check_cell_count
-from draftmark.sql.execution.group_ids import prefix_group_ids
+from draftmark.sql.execution.certain_claims import widen_unproven_cells
+from draftmark.sql.execution.group_ids import prefix_group_ids, request_group_ids
+from draftmark.sql.execution.precision import compute_relative_errors
 from draftmark.sql.execution.projection import GroupSelector, Projection, project_rows
 from draftmark.sql.execution.regroup import regroup_frame
 from draftmark.sql.execution.result_cells import convert_interval
+from draftmark.sql.execution.row_sources import Recording, RecordingSource, ReplayedSource, RowSource
 from draftmark.sql.execution.windows import append_windows
 from draftmark.sql.expressions import (
     Call,
@@ -78,20 +81,6 @@ from draftmark.sql.planning.predicate_algebra import NO_ROWS
 from draftmark.table_sizes import combine_column
 
 _COUNT_ROWS = Measure("count")
-
-
-class RowSource(Protocol):
-    """One table at one watermark."""
-
-    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates: ...
-
-    async def preview_rows(
-        self, columns: tuple[str, ...], predicate: Predicate, limit: int, order: tuple[RowOrder, ...]
-    ) -> pa.Table: ...
-
-    def get_table_source(self, table_name: str) -> "RowSource":
-        """Return the source of another table of the query, at the same watermark."""
-        ...
 
 
 @dataclass(frozen=True)
@@ -297,23 +286,82 @@ class _Executor:
         return Frame(list(map(build_exact_interval, columns)), table.num_rows)
 
 
+def _convert_output(plan: SelectPlan, frame: Frame, index: int) -> list[pa.Array]:
+    """Return the result's columns for the output at `index`."""
+    column, sql_type = frame.columns[index], plan.stage.outputs[index].type
+    result_type = plan.output_schema.field(index + 2 * sum(plan.has_bounds[:index])).type
+    if plan.has_bounds[index]:
+        return convert_interval(column, sql_type, result_type, plan.stage.is_sum(index))
+    return convert_to_result([column.estimate], sql_type, result_type)
+
+
+async def _replay_stage(stage: Stage, recording: Recording, uses_limits: bool) -> Frame:
+    return (await _Executor(ReplayedSource(recording, uses_limits)).run_stage(stage, keeps_possible_rows=False)).frame
+
+
+async def _compute_limits(stage: Stage, recording: Recording, frame: Frame) -> Frame:
+    """Return the rows of `frame`, which is the result of `stage`, with hard limits as their bounds."""
+    group_ids = None
+    if not isinstance(stage.source, AggregateScan):  # Wider bounds can add groups, and so change the order.
+        group_ids = frame.group_ids
+        if group_ids is None:
+            group_ids = (await _replay_stage(request_group_ids(stage, None), recording, False)).group_ids
+    if group_ids is None:
+        limits = await _replay_stage(stage, recording, True)
+    else:
+        limits = await _replay_stage(request_group_ids(stage, tuple(group_ids)), recording, True)
+        indices = pc.index_in(pa.array(group_ids, pa.string()), pa.array(limits.group_ids, pa.string()))
+        limits = limits.take_rows(indices.drop_null().to_numpy())
+    if limits.row_count != frame.row_count:
+        raise build_needs_exact_error("the estimates do not decide which rows the result has")
+    return limits
+
+
+async def _withdraw_unproven_claims(
+    plan: SelectPlan, recording: Recording, frame: Frame, outputs: list[list[pa.Array]]
+) -> tuple[np.ndarray, float]:
+    """Widen cells of `outputs`. Return the mask of the groups that certainly have rows, and the largest error."""
+    limits = await _compute_limits(plan.stage, recording, frame)
+    has_rows = fill_mask(frame.has_rows, frame.row_count)
+    is_marked = has_rows & ~fill_mask(limits.has_rows, frame.row_count)
+    max_error = np.inf if is_marked.any() else 0.0
+    for index in np.flatnonzero(plan.has_bounds).tolist():
+        check_budget()
+        hard_cells = _convert_output(plan, limits, index)
+        if cells := widen_unproven_cells(outputs[index], hard_cells, limits.columns[index], is_marked):
+            outputs[index], requires_exact = cells, not plan.stage.has_relative_error(plan.stage.outputs[index])
+            errors = compute_relative_errors(Interval(cells[0], cells[1], cells[2]), requires_exact)
+            max_error = errors.max(initial=max_error)
+    return has_rows & ~is_marked, max_error
+
+
 async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
-    executor = _Executor(source)
-    projection = await executor.run_stage(plan.stage, keeps_possible_rows=False)
-    frame = projection.frame
-    arrays: list[pa.Array] = []
-    for index, (column, output) in enumerate(zip(frame.columns, plan.stage.outputs, strict=True)):
-        result_type = plan.result_schema.field(len(arrays)).type
-        if plan.has_bounds[index]:
-            arrays += convert_interval(column, output.type, result_type, plan.stage.is_sum(index))
-        else:
-            arrays += convert_to_result([column.estimate], output.type, result_type)
+    recording = Recording()
+    executor = _Executor(RecordingSource(source, recording) if plan.stage.can_lose_width else source)
+    try:
+        projection = await executor.run_stage(plan.stage, keeps_possible_rows=False)
+    except DraftmarkError as error:
+        if error.code is not ErrorCode.INVALID_REQUEST or recording.has_certain_bounds:
+            raise
+        await _replay_stage(plan.stage, recording, True)  # It raises an error that is certain.
+        raise build_needs_exact_error(f"the estimates give an error that the rows may not ({error.message})") from None
+    frame, has_rows = projection.frame, projection.frame.has_rows
+    outputs = [_convert_output(plan, frame, index) for index in range(len(frame.columns))]
+    max_relative_error = np.maximum(projection.compute_max_error(), executor.max_selection_error)
+    if not recording.has_certain_bounds:
+        try:
+            has_rows, max_cell_error = await _withdraw_unproven_claims(plan, recording, frame, outputs)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.INVALID_REQUEST:
+                raise
+            raise build_needs_exact_error(f"the hard limits of the estimates give an error ({error.message})") from None
+        max_relative_error = np.maximum(max_relative_error, max_cell_error)
+    arrays = [values for cells in outputs for values in cells]
     if plan.stage.is_grouped:
-        bits = np.packbits(~fill_mask(frame.has_rows, frame.row_count), bitorder="little")
+        bits = np.packbits(~fill_mask(has_rows, frame.row_count), bitorder="little")
         arrays.append(pa.Array.from_buffers(pa.bool_(), frame.row_count, [None, pa.py_buffer(bits)]))
     schema = plan.result_schema
     if any(pa.types.is_decimal(values.type) for values in arrays):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
-    max_relative_error = float(np.maximum(projection.compute_max_error(), executor.max_selection_error))
     group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
-    return SelectResult(pa.Table.from_arrays(arrays, schema=schema), max_relative_error, group_ids)
+    return SelectResult(pa.Table.from_arrays(arrays, schema=schema), float(max_relative_error), group_ids)

@@ -6,6 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.evaluation.evaluator import check_concatenation_bytes, evaluate_expression
 from draftmark.sql.evaluation.frames import Frame, fill_mask, is_exact_interval
@@ -103,7 +104,12 @@ class GroupSelector:
 
     def find_imprecise_groups(self, estimates: GroupEstimates, max_error: float) -> tuple[np.ndarray, np.ndarray]:
         """Return the groups that keep the result from meeting `max_error`: the listed, and the others, worst first."""
-        projection = self.project_groups(estimates)
+        try:
+            projection = self.project_groups(estimates)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.INVALID_REQUEST:
+                raise
+            return np.arange(0), np.arange(0)  # The executor gets the same error, and checks that it is certain.
         listed, is_wide = projection.indices, projection.row_errors > max_error
         if projection.selection_errors is None:
             return listed[is_wide], listed[:0]

@@ -1,6 +1,7 @@
 """The columns of a result. They have no mask of possible NULLs, so their bounds must not suggest a certain value."""
 
 from decimal import Decimal
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +14,7 @@ from draftmark.sql.execution.precision import is_number_type
 from draftmark.sql.expressions import SqlType
 
 
-def _get_type_limits(data_type: pa.DataType) -> tuple[object, object]:
+def get_type_limits(data_type: pa.DataType) -> tuple[Any, Any]:
     if pa.types.is_floating(data_type):
         return -np.inf, np.inf
     if pa.types.is_decimal(data_type):
@@ -34,7 +35,7 @@ def convert_interval(interval: Interval, sql_type: SqlType, result_type: pa.Data
     is_null = get_null_mask(estimate)
     is_unknown = interval.may_be_null & is_null & np.logical_and(*map(get_null_mask, bounds))
     if is_unknown.any() and is_number_type(estimate.type):
-        limits = pa.array(_get_type_limits(estimate.type), estimate.type)
+        limits = pa.array(get_type_limits(estimate.type), estimate.type)
         bounds = [pc.if_else(is_unknown, limit, bound) for limit, bound in zip(limits, bounds, strict=True)]
     if not is_sum:
         is_misleading = pc.and_(interval.may_be_null & ~is_null, pc.equal(*bounds).fill_null(False))

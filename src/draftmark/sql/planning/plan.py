@@ -14,6 +14,7 @@ from draftmark.sql.binding.operators import build_and
 from draftmark.sql.binding.window_functions import RANKING_NAMES
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.expressions import (
+    FRACTIONAL_TYPES,
     INTEGER_TYPES,
     TIME_TYPES,
     TRUE,
@@ -204,9 +205,7 @@ class Stage:
         """Return whether an output is a SUM, also if it only selects that of a subquery."""
         output, source = self.outputs[index], self.source
         if type(output) is Slot and isinstance(source, Stage | Concatenation):
-            return all(
-                each.is_sum(output.index) for each in ((source,) if isinstance(source, Stage) else source.branches)
-            )
+            return all(each.is_sum(output.index) for each in self._list_source_stages())
         return index in self.sum_indices
 
     @cached_property
@@ -218,6 +217,32 @@ class Stage:
         """The sort keys that are estimates, but not outputs."""
         keys = [key for key in self.sort_keys if key.expression not in self.outputs]
         return [key for key in keys if collect_measures(key.expression, self.source)]
+
+    @cached_property
+    def selects_by_estimates(self) -> bool:
+        sort_keys = self.sort_keys if self.limit is not None or self.offset else ()
+        expressions = (self.condition, *(key.expression for key in sort_keys))
+        return any(collect_measures(each, self.source) for each in expressions) or any(
+            stage.selects_by_estimates for stage in self._list_source_stages()
+        )
+
+    @cached_property
+    def can_lose_width(self) -> bool:
+        """Whether intervals that have a width can give equal bounds, a certain NULL or the rows of a subquery."""
+        return (
+            isinstance(self.source, Regroup | WindowScan)
+            or any(stage.can_lose_width for stage in self._list_source_stages())
+            or any(
+                each.stage.can_lose_width or (each.stage.selects_by_estimates and not each.is_series_limit)
+                for each in self.subqueries
+            )
+            or any(_can_lose_width(output, self.source) for output in self.outputs)
+        )
+
+    def _list_source_stages(self) -> tuple["Stage", ...]:
+        if isinstance(self.source, Concatenation):
+            return self.source.branches
+        return (self.source,) if isinstance(self.source, Stage) else ()
 
     def has_relative_error(self, expression: Expression) -> bool:
         """Return whether a percentage of `expression` has a meaning. For a group key, a time or an id it has none."""
@@ -248,6 +273,17 @@ def collect_measures(expression: Expression, source: StageSource) -> frozenset[M
     if expression.name == "unscale" and expression.parameter:  # A NUMERIC with a fraction is no id.
         return frozenset([MeasureId(operator_id, column) for operator_id, column, _ in measures[0]])
     return expression.parameter.measures if expression.name == "lookup" else frozenset().union(*measures)
+
+
+def _can_lose_width(expression: Expression, source: StageSource) -> bool:
+    if type(expression) is not Call:
+        return False
+    is_continuous = expression.name in ("+", "-", "*", "unscale", "sqrt", "lookup") or (
+        expression.name in ("/", "cast") and expression.type in FRACTIONAL_TYPES
+    )
+    if is_continuous:
+        return any(_can_lose_width(argument, source) for argument in expression.arguments)
+    return bool(collect_measures(expression, source))
 
 
 def collect_slot_indices(expressions: Iterable[Expression]) -> frozenset[int]:
@@ -293,7 +329,8 @@ class SelectPlan:
             TableRows(condition), scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups
         )
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
-        stage = _copy_with_properties(self.stage, ("output_slot_indices", "hidden_sort_keys"), source=scan)
+        property_names = ("output_slot_indices", "hidden_sort_keys", "can_lose_width")
+        stage = _copy_with_properties(self.stage, property_names, source=scan)
         return _copy_with_properties(self, ("result_schema",), stage=stage, aggregations=aggregations)
 
     def adjust_confidence(self, confidence: float) -> float:
