@@ -8,10 +8,10 @@ $1 ESCAPE $2` were refused. The origin of `date_bin` over a date was a date, whe
 **Cause.** The binder infers the types with sample values, and cannot read catalog queries.
 
 **Fix.** A catalog query's parameter takes the type of an adjacent cast, number, count or boolean operator. A
-concatenation with a parameter stays a parameter. Still open: sample values make `to_date($1, 'DD/MM/YYYY')`,
-`width_bucket(x, $1, $2, n)` and `1 / ($1 - 1)` fail, and `ts - $1` takes an interval where PostgreSQL takes a
-timestamp.
+concatenation with a parameter stays a parameter. In `to_date($1, 'DD/MM/YYYY')` and `width_bucket(x, $1, $2, n)`, the
+constants that must agree get sample values together. Still open: the sample value makes `1 / ($1 - 1)` fail, and
+`ts - $1` takes an interval where PostgreSQL takes a timestamp, which would refuse `ts > now() - $1`.
 
 **Cost.** None measured.
 
-**Test.** `tests/differential/test_parameter_types.py`, with three expected failures.
+**Test.** `tests/differential/test_parameter_types.py`, with one expected failure.

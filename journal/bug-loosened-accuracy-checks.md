@@ -13,3 +13,13 @@
 
 The last one does not hold in its first form. The two queries are estimated separately, and 91 of 903 filtered estimates exceeded
 the unfiltered ones (101 in 0.3.0), such as 67 against 33, both in [0, 111]. Enforcing it would run each query again without each filter.
+
+That check was the premise of an earlier pruning of top groups, which used the estimate of the time range as each group's limit.
+No promise relates the estimates of two queries. Pruning now uses hard limits, so the check is replaced by that premise, without
+tolerance: no group's true value exceeds its limit, and no group is missing. A filtered count also never exceeds the group's total.
+The test is `test_filter_raises_no_value_above_its_pruning_limit_and_no_count_above_its_total`. An estimated sum can exceed the
+exact total by the slack of the rounded sums: 22 for 21 in that test's table.
+
+A second review found two more gaps in `is_verified`. A small run had no class with 100 queries, and so no coverage test: each
+size band is now also tested over all classes, and a table without any test fails. Gross misses counted only in cells of 10,000+
+rows: `gross_small` has the same limit for the others. `test_pooled_coverage_hides_no_failure` has a case for each.

@@ -20,3 +20,6 @@ Routing folds only unquoted names. (6) Nothing changes, so `DIFFERENTIAL_SEEDS=2
 
 **Test.** `test_answer_agrees_with_postgres`, `test_literal_is_refused_rather_than_read_in_part` and
 `test_day_filter_where_the_clock_goes_back_at_midnight` in `tests/differential/test_known_cases.py`.
+
+`E'\v'` was a vertical tab, as sqlglot reads it. It is now the letter, as in PostgreSQL 15, which the server states as its
+version. `test_answer_agrees_with_postgres` has the case.

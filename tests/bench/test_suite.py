@@ -57,7 +57,7 @@ def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tm
         "attack_dependence": False,
         "attack_sentinels": True,
     }
-    assert {row["query_class"] for row in report["classes significantly below their rate"]} == {"parity"}
+    assert {row["query_class"] for row in report["classes significantly below their rate"]} - {"all"} == {"parity"}
     zero_width_misses = [miss for miss in report["misses"] if miss["low"] == miss["high"] != miss["truth"]]
     assert {miss["table"] for miss in zero_width_misses} == {"attack_dependence"}
     worst_tables = {row["figure"]: row["settled_table"] for row in report["worst table of each figure"]}
@@ -84,6 +84,8 @@ def test_a_cluster_is_scored_at_its_watermarks_while_streaming_and_settled(clust
         (400, 0, [], set()),
         (99, 0, [], {"answered_queries"}),
         (400, 1, [(0, 10_000, 9900, 10_100), COVERED_GROUPS[1]], {"gross", "query_gross"}),
+        (19, 0, [], {"answered_queries", "coverage_tests"}),
+        (400, 1, [COVERED_GROUPS[0], (1, 50, 49, 51)], {"gross_small"}),
         (400, 1, [(0, 20_001, 20_001, 20_001), COVERED_GROUPS[1]], {"zero_width_misses"}),
         (400, 1, COVERED_GROUPS[:1], {"missing"}),
         (400, 1, [*COVERED_GROUPS, (2, 5, 1, 9)], {"empty_unmarked"}),
@@ -106,6 +108,7 @@ def test_pooled_coverage_hides_no_failure(tmp_path, query_count, faulty_count, f
     report = build_report([summarize_runs([Run(DatasetSpec("events", 1, 1), "settled", path, 1, 1, 1, [])])], [])
     assert report["is_verified"] == (not expected_figures)
     assert {row["figure"] for row in report["failed requirements"]} == expected_figures
+    assert (report["coverage_test_count"] > 0) == (query_count >= 20)
 
 
 @pytest.mark.parametrize(

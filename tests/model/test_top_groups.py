@@ -6,9 +6,12 @@ import numpy as np
 import pyarrow.compute as pc
 import pytest
 
+from draftmark.model.cells.constants import DEFAULT_CONSTANTS
 from draftmark.model.model_set import ModelSet
 from draftmark.model.query import evaluation
-from draftmark.model.query.top_groups import select_largest
+from draftmark.model.query.operands import Operand
+from draftmark.model.query.top_groups import compute_limits, select_largest
+from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
 from tests.model.model_helpers import (
     HOUR_US,
@@ -99,6 +102,25 @@ def test_filtered_estimate_does_not_exceed_the_interval_of_its_time_range(predic
     for key, cells in filtered.items():
         for (estimate, _, _), (_, _, limit) in zip(cells, unfiltered[key], strict=True):
             assert estimate is None or estimate <= limit * (1 + 1e-9)
+
+
+@pytest.mark.parametrize("measure", [Measure("count"), Measure("sum", "pieces"), Measure("sum", "weight")])
+@pytest.mark.parametrize("predicate_name", ["one_filter", "three_filters", "mostly_null"])
+def test_filter_raises_no_value_above_its_pruning_limit_and_no_count_above_its_total(predicate_name, measure):
+    model_set = ModelSet(SCHEMA, build_model_set(is_streaming=True).models[:2])
+    aggregation = Aggregation(PREDICATES[predicate_name], (ColumnKey("lane"),), (measure,))
+    filtered = model_set.estimate_groups(aggregation, 0.95)
+    unfiltered = list_groups(model_set.estimate_groups(Aggregation(And(), aggregation.group_keys, (measure,)), 0.95))
+    state = evaluation.Evaluation(model_set._index, aggregation, evaluation.Settings(0.95, 1.0, DEFAULT_CONSTANTS))
+    plan = state.get_plan(And())
+    limits, _ = compute_limits(plan, state.table, plan.get_operand(measure.column) if measure.column else Operand())
+    rows = [generate_rows_with_null_groups(1, 150_000), generate_rows_with_null_groups(2, 30_000, 15)]
+    exact = list_groups(merge_partials(SCHEMA, aggregation, [scan_rows(SCHEMA, aggregation, rows)]))
+    assert filtered.group_count > 100
+    for (key, ((estimate, _, _),)), limit in zip(list_groups(filtered).items(), limits[state.listed], strict=True):
+        assert (exact.pop(key, [[0]])[0][0] or 0) <= limit
+        assert measure.function != "count" or estimate <= unfiltered[key][0][0]
+    assert not exact
 
 
 @pytest.mark.parametrize("measure_index", range(len(MEASURES)))

@@ -1,6 +1,7 @@
 """The answers that draftmark.answer_columns = off may return without their bounds."""
 
 import math
+from dataclasses import replace
 from datetime import datetime
 from decimal import Decimal
 
@@ -48,6 +49,21 @@ def test_narrow_answer_has_only_its_outputs(triples, max_error):
 def test_wide_answer_is_refused(triples):
     with pytest.raises(PostgresError, match=r'column "x".*draftmark\.timeout_ms.*draftmark\.answer_columns'):
         convert_answer(create_answer(triples), False)
+
+
+def test_group_that_may_be_empty_needs_an_aggregate_that_may_be_zero():
+    def create_marked_answer(triple):
+        answer = create_answer([(1000, 1000, 1000), triple])
+        return replace(answer, table=answer.table.set_column(3, MAY_BE_EMPTY_FIELD, [[False, True]]))
+
+    assert convert_answer(create_marked_answer((3, 0, 9)), False).rows.num_rows == 2
+    with pytest.raises(PostgresError, match="may have no row"):
+        convert_answer(create_marked_answer((900, 890, 910)), False)
+
+
+def test_notice_bounds_the_rows_that_it_does_not_list():
+    (notice,) = convert_answer(create_answer([(100, 99, 101)] * 20 + [(50, 48, 57), (None,) * 3]), False).notices
+    assert b"In the other rows, x is within 7 of its estimate." in notice
 
 
 def test_distinct_values_that_may_not_exist_are_refused():

@@ -22,9 +22,10 @@ DETAIL_SECTIONS = ("by class and size band", "coverage tests")
 # These tables and the stress mix are judged only on coverage, gross misses and marking.
 _COVERAGE_ONLY_TABLES = (*ATTACK_TABLES, "flights")
 _REQUIRED_COVERAGE = {"cover_95": 95, "query_cover_95": 95, "cover_99": 99, "query_cover_99": 99}
-_MAX_FIGURES = {"gross": 0.1, "query_gross": 0.1, "zero_width_misses": 0, "missing": 0, "empty_unmarked": 0}
+_GROSS_FIGURES = ("gross", "query_gross", "gross_small")
+_MAX_FIGURES = dict.fromkeys(_GROSS_FIGURES, 0.1) | {"zero_width_misses": 0, "missing": 0, "empty_unmarked": 0}
 _MIN_MIX_QUERY_COUNT = 20  # With fewer, one query that misses takes a mix below the rate.
-_MISS_FIGURES = ("gross", "query_gross", "zero_width_misses", "missing")
+_MISS_FIGURES = (*_GROSS_FIGURES, "zero_width_misses", "missing")
 _MARKING_FIGURES = ("empty_unmarked", "wrongly_marked", "marked_10k")
 _ACCURACY_FIGURES = ("within_2", "query_within_2", "certified", "query_certified")
 _MIN_ROW_COUNTS = {"10k": 10_000, "100k": 100_000}
@@ -59,12 +60,15 @@ def summarize_runs(runs: Sequence[Run]) -> dict[str, Rows]:
         "query_ms": fmean(run.query_ms for run in runs),
     }
     refusals = Counter((item["code"], item["error"][:_MAX_MESSAGE_LENGTH]) for run in runs for item in run.refusals)
+    pooled_tests = run_coverage_tests(cells, (), _MIN_MIX_QUERY_COUNT)  # A small run has no class to test.
+    tests = [{"mix": "all", "query_class": "all", **test} for test in pooled_tests]
+    tests += run_coverage_tests(cells, ("mix", "query_class"))
     sections = {
         "by class and size band": summarize_cells(cells, ("mix", "query_class", "size_band"), 0),
-        "coverage tests": run_coverage_tests(cells, ("mix", "query_class")),
+        "coverage tests": tests,
         "refusals": [{"count": count, "code": code, "error": error} for (code, error), count in refusals.most_common()],
         "misses": [{"seed": run.dataset.seed, **cell} for run in runs for cell in _list_misses(run.cells_path)],
-        "failed requirements": _list_failed_requirements(coverage, cells),
+        "failed requirements": _list_failed_requirements(coverage | {"coverage_tests": len(tests)}, cells),
         "coverage": [coverage],
         "accuracy": _summarize_accuracy(cells),
         "accuracy under two filters": _summarize_accuracy(cells.filter(pc.field("filter_count") == 2)),
@@ -76,7 +80,7 @@ def summarize_runs(runs: Sequence[Run]) -> dict[str, Rows]:
 def _list_failed_requirements(coverage: dict[str, Any], cells: pa.Table) -> Rows:
     """Return the figures of one table and state that miss their limits. `coverage` has the pooled ones."""
     figures = coverage | {"answered_queries": coverage["queries"] - coverage["refused"]}
-    minima = _REQUIRED_COVERAGE | {"answered_queries": MIN_QUERY_COUNT}
+    minima = _REQUIRED_COVERAGE | {"answered_queries": MIN_QUERY_COUNT, "coverage_tests": 1}
     limits = {name: limit for name, limit in minima.items() if (figures[name] or 0) < limit}
     failures = [("all mixes", name, figures[name], float(limit)) for name, limit in limits.items()]
     for name, maximum in _MAX_FIGURES.items():
@@ -97,11 +101,12 @@ def _read_cells(path: Path, run_index: int) -> pa.Table:
 
 
 def _list_misses(path: Path) -> Rows:
-    """Return the first cells that are missing, that miss with zero width, or that are large and gross misses."""
-    is_gross = pc.field("is_gross_miss") & (pc.field("row_count") >= _MIN_ROW_COUNTS["10k"])
-    is_listed = is_gross | pc.field("is_zero_width_miss") | pc.field("is_missing")
+    """Return the cells that miss with zero width or are missing, and then the largest gross misses."""
+    is_listed = pc.field("is_gross_miss") | pc.field("is_zero_width_miss") | pc.field("is_missing")
+    order = [(name, "descending") for name in ("is_zero_width_miss", "is_missing", "row_count")]
     names = ["sql", "confidence", "key", "value_index", "row_count", "truth", "estimate", "low", "high"]
-    return pyarrow.parquet.read_table(path, columns=names, filters=is_listed)[:_MAX_LISTED_MISS_COUNT].to_pylist()
+    misses = pyarrow.parquet.read_table(path, filters=is_listed).sort_by(order)
+    return misses.select(names)[:_MAX_LISTED_MISS_COUNT].to_pylist()
 
 
 def _summarize_accuracy(cells: pa.Table) -> Rows:

@@ -19,6 +19,7 @@ _SHARES = {
     "within_2": ("is_accurate", "is_judged"),
     "certified": ("is_certified", "is_judged"),
     "gross": ("is_gross_miss", "at_95 AND NOT is_refused AND row_count >= 10000"),
+    "gross_small": ("is_gross_miss", "at_95 AND NOT (is_refused OR is_missing) AND row_count BETWEEN 1 AND 9999"),
     "net_within_2": ("is_accurate_to_truth", "is_judged"),
     "marked_10k": ("is_marked", "is_group AND is_large_group AND NOT is_refused"),
 }

@@ -7,7 +7,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.postgres.backend import encode_report
@@ -15,6 +14,7 @@ from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.aggregation import Interval
+from draftmark.sql.arrays import get_null_mask
 from draftmark.sql.execution.precision import compute_half_widths, convert_to_floats
 from draftmark.sql.planning.plan import find_may_be_empty_index
 
@@ -81,14 +81,15 @@ def _check_widths(answer: QueryResult) -> None:
     if answer.max_error_met:
         return
     flag_index = find_may_be_empty_index(answer.table.schema)
-    if not answer.bound_indices and flag_index is not None and pc.any(answer.table.column(flag_index)).as_py():
-        message = f"the result lists groups that may have no row, and no aggregate shows that; {_ADVICE}"
-        raise PostgresError(SqlState.NOT_IN_PREREQUISITE_STATE, message)
+    may_be_empty = np.False_ if flag_index is None else answer.table.column(flag_index).to_numpy()
     for index in answer.bound_indices[::2]:
-        estimate, low, high = (answer.table.column(index + offset).combine_chunks() for offset in (-1, 0, 1))
+        estimate, low, high = _get_cells(answer.table, index)
         half_widths = compute_half_widths(Interval(estimate, low, high))
         magnitudes = np.nan_to_num(np.abs(convert_to_floats(estimate)))
         limits = np.maximum(answer.max_error * magnitudes, _MAX_HIDDEN_ERROR * magnitudes.max(initial=0.0))
+        # A value that is as near to 0 as the accepted error reads as no rows.
+        may_be_empty = may_be_empty & ~((convert_to_floats(low) <= limits) & (convert_to_floats(high) >= -limits))
+        may_be_empty &= ~get_null_mask(estimate)
         if (is_wide := half_widths > limits).any():
             row_index = int(is_wide.argmax())
             raise PostgresError(
@@ -96,6 +97,14 @@ def _check_widths(answer: QueryResult) -> None:
                 f'the estimate {estimate[row_index]} in column "{answer.table.column_names[index - 1]}" has the '
                 f"interval [{low[row_index]}, {high[row_index]}], which is too wide to hide; {_ADVICE}",
             )
+    if may_be_empty.any():
+        message = f"the result lists groups that may have no row, and no aggregate shows that; {_ADVICE}"
+        raise PostgresError(SqlState.NOT_IN_PREREQUISITE_STATE, message)
+
+
+def _get_cells(table: pa.Table, low_index: int) -> list[pa.Array]:
+    """Return the estimates, lows and highs of one output."""
+    return [table.column(low_index + offset).combine_chunks() for offset in (-1, 0, 1)]
 
 
 def _encode_notice(answer: QueryResult, detail: str = "") -> bytes:
@@ -118,4 +127,9 @@ def _describe_intervals(answer: QueryResult) -> str:
     lines = [f"{name}: {column.to_pylist()}" for name, column in zip(bounds.column_names, bounds.columns, strict=True)]
     if lines and answer.table.num_rows > _MAX_NOTICE_ROW_COUNT:
         lines.append(f"These are the bounds of the first {_MAX_NOTICE_ROW_COUNT} of {answer.table.num_rows} rows.")
+        for index in answer.bound_indices[::2]:
+            estimates, *bounds = map(convert_to_floats, _get_cells(answer.table[_MAX_NOTICE_ROW_COUNT:], index))
+            distance = np.fmax.reduce(np.abs(np.array(bounds) - estimates), None, initial=0.0)
+            name = answer.table.column_names[index - 1]
+            lines.append(f"In the other rows, {name} is within {distance:.17g} of its estimate.")
     return "\n".join(lines)

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.functions import Clock, build_function
 from draftmark.sql.binding.operators import build_cast, require_type
-from draftmark.sql.binding.parameters import UntypedParameter, find_argument_hint
+from draftmark.sql.binding.parameters import DEPENDENT_ARGUMENT_TEXTS, UntypedParameter, find_argument_hint
 from draftmark.sql.binding.window_functions import Window, build_window_aggregate, build_window_function
 from draftmark.sql.expressions import (
     INTEGER_LIMITS,
@@ -49,8 +49,20 @@ def _bind_literal(value: Any) -> Expression:
     return Constant(value, SqlType.WIDE_INTEGER)
 
 
+def _replace_dependent_arguments(texts: tuple[str | None, ...], arguments: list[Expression]) -> None:
+    constants = {index: each for index, each in enumerate(arguments) if texts[index] and type(each) is Constant}
+    if any(type(constant.value) is UntypedParameter for constant in constants.values()):
+        for index, constant in constants.items():
+            if type(constant.value) is UntypedParameter and constant.type is SqlType.UNKNOWN:
+                constant.value.sample_text = texts[index]
+            else:
+                arguments[index] = build_cast(Constant(texts[index], SqlType.UNKNOWN), constant.type)
+
+
 def _apply_parameter_hints(name: str, arguments: list[Expression]) -> None:
-    for index, argument in enumerate(arguments[:3]):
+    if len(texts := DEPENDENT_ARGUMENT_TEXTS.get(name, ())) == len(arguments):
+        _replace_dependent_arguments(texts, arguments)
+    for index, argument in enumerate(arguments[:4]):
         if type(argument) is Constant and type(argument.value) is UntypedParameter:
             hint = find_argument_hint(name, arguments, index)
             if isinstance(hint, Constant):

@@ -15,8 +15,11 @@ _ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
     "date_part": ("day",),
     "timezone": ("UTC",),
     **dict.fromkeys(("like", "ilike"), (None, None, "!")),
-    "to_date": ("2000", "YYYY"),
-    "to_timestamp": ("2000", "YYYY"),
+}
+# The same for constants that are valid only together, so that a parameter among them replaces all.
+DEPENDENT_ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
+    **dict.fromkeys(("to_date", "to_timestamp"), ("2000", "YYYY")),
+    "width_bucket": (None, "1", "2", None),
 }
 # By operator and the type of its other operand, where the type of a string literal would be ambiguous.
 _OPERAND_TYPES = {
@@ -34,12 +37,13 @@ class UntypedParameter(str):
 
     type = SqlType.UNKNOWN
     is_array = False
+    sample_text: str | None = None  # Replaces the value of its type in SAMPLE_TEXTS.
 
     def resolve_type(self, sql_type: SqlType) -> str:
         """Return the text of a value to plan with. As in PostgreSQL, the first cast decides the type."""
         if self.type is SqlType.UNKNOWN:
             self.type = SqlType.NUMERIC if sql_type is SqlType.WIDE_INTEGER else sql_type
-        return self if sql_type is SqlType.TEXT else SAMPLE_TEXTS[sql_type]
+        return self.sample_text or (self if sql_type is SqlType.TEXT else SAMPLE_TEXTS[sql_type])
 
 
 Parameters = Mapping[str, UntypedParameter] | None  # By the digits of their placeholders.
@@ -50,6 +54,8 @@ def find_argument_hint(name: str, arguments: Sequence[Expression], index: int) -
     texts = _ARGUMENT_TEXTS.get(name, ())
     if len(arguments) > 1 and index < len(texts) and texts[index]:
         return Constant(texts[index], SqlType.TEXT)
+    if (name, index) == ("width_bucket", 3):
+        return SqlType.INTEGER
     other_type = arguments[index - 1].type
     if index == 0 and name == "-" and other_type in TIME_TYPES:
         return other_type

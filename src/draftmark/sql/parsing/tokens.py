@@ -17,6 +17,8 @@ MAX_TOKEN_COUNT = 100_000
 MAX_NESTING_DEPTH = 48
 
 DIALECT = Postgres()
+# The server states version 15, in which E'\v' is the letter.
+DIALECT.UNESCAPED_SEQUENCES = DIALECT.UNESCAPED_SEQUENCES | {"\\v": "v"}
 
 # Literal lists may be long. Any other token can cost a level of recursion in sqlglot's compiled parser.
 _MAX_OPERATOR_COUNT = 10_000
