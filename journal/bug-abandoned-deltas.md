@@ -4,6 +4,7 @@
 
 **Symptom.** In those runs, one cluster's watermark was 9 to 11 s old while that of another on the same host was 1 s old.
 This bug can produce that, but **is not shown to have caused it**: no stall of that kind was traced to it on real processes.
+[A later trace](bug-slow-ticks.md) found what made those ticks slow in the first place.
 
 **Cause.** A late delta is hedged to a second merger after 2 s, and each merger hedges a shard to its other replicas after
 2.5 and 5 s. So a slow tick can request each delta six times. Nothing cancelled the losers, which stayed in the queue of each

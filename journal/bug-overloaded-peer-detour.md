@@ -11,11 +11,21 @@ link. A peer that answered the relay and the earlier direct calls, and then stal
 
 **Cost.** If a link delivers its last bytes during the search, its detour waits for the next search.
 
-**Still open.** A new connection needs several round trips, and a relay's open one needs one, so a slow handshake counts as a cut.
-Counting handshake bytes was rejected: a link that passes only those would never get a detour.
+**A second cause.** A new connection needs up to three answers from the peer, and a relay's open one needs one, so a slow handshake
+counted as a cut. Each step now counts as contact, and restarts the connection's timeout. That was first rejected, for fear that a link
+which passes only handshakes would never get a detour. It gets one, since it falls silent after its last step.
 
-The 8 s of queue and the 20 s to store a batch omit two steps between them: receiving the body, which may take 120 s, and waiting for a
-decoding thread, which has no timeout. The run's 17,694 TCP timeouts suggest the first, but do not prove it.
+**The slow inserts.** The wait for a decoding thread had no timeout, and now ends with 429 after 8 s. But the figures do not show that any
+request outlasted a timeout: the benchmark times a batch across its retries, so two 503s at 20 s give 40 s, and one lost response gives 45 s.
+A body may also take 120 s to arrive, and the run had 17,694 TCP timeouts. Which of these happened was not recorded. `EntryWindow` is no
+cause, since 0.3.0 lacks it.
 
-**Tests.** `test_peer_that_stalls_again_after_answering_the_relay_gets_no_detour` in `tests/rpc/test_detours.py`. Its handshake case and
-`tests/store/test_decoding_queue.py` are expected failures.
+They were not reproduced on 100 local nodes (ten hosts, eight cores, batches of 2.5 MB, both placements), where no detour started either:
+
+| Paused for 12 s | Producers | Batches | Slowest, with retries |
+|---|---|---|---|
+| One host's ten nodes | 64 | 2,869 | 3.0 s |
+| One node of every host, which is not a tolerated fault | 24 | 1,019 | 12.3 s; 11 attempts got 503 |
+
+**Tests.** `test_peer_that_stalls_again_after_answering_the_relay_gets_no_detour` and the test after it in `tests/rpc/test_detours.py`, and
+`tests/store/test_decoding_queue.py`.
