@@ -7,7 +7,16 @@
 **Cause.** The driver wraps such a statement in a transaction block, and the gateway cannot know that a commit will
 follow.
 
-**Fix.** None. Pass the value as text, with `$1::timestamptz`.
+**Why there is no fix.** The driver sends `BEGIN`, sets the time zone, and waits for the row count of each `DELETE` before it
+sends the next row of parameters or `COMMIT`. Up to that reply, its messages equal those of an `executemany` whose second
+row fails, which PostgreSQL rolls back. The gateway has three choices:
+
+- Delete at once, as 0.3.0 did. That loses rows in the failing case, so recognizing the driver does not help.
+- Report a count, and delete at `COMMIT`. Without row locks, two sessions can report the same rows as deleted, so the count
+  can be wrong, and two deletions cannot commit atomically. A right answer needs transactions.
+- Refuse, which loses nothing and reports nothing false.
+
+Pass the value as text, with `$1::timestamptz`.
 
 **Cost.** The statement is refused and deletes nothing.
 

@@ -11,6 +11,8 @@
 a commit is known to follow it. That also covers PostgreSQL's implicit transactions: a later statement of the same Query
 message, or a later message before Sync, could fail and roll it back. For the extended protocol, the session reads ahead to
 the Sync.
+`RESET transaction_read_only` before the first query also ended the read-only mode, even under
+`default_transaction_read_only`. It is now refused with 0A000.
 
 Deferring the statement to `COMMIT` was rejected: its row count would be unknown, later queries of the block would still see
 the rows, and two deferred statements could not commit atomically.

@@ -1,14 +1,23 @@
-# One user could take every PostgreSQL connection
+# One client could take every connection, or fill the queue of password checks
 
 **Found by.** The independent review of the gateway's fixes.
 
-**Symptom.** A user without grants opened 4,096 sessions, and the administrator was refused.
+**Symptom.** The administrator was refused after a user without grants opened 4,096 sessions or 8,192 HTTP connections, or
+after anybody opened as many idle sockets. Wrong passwords under four user names got every other first sign-in a 429.
 
-**Cause.** The limit had no share per user.
+**Cause.** The limits were first come, first served. TLS handshakes on the HTTP port were not counted at all.
 
-**Fix.** A user gets at most seven eighths. Connections that have not authenticated, and HTTP connections, belong to no
-user and can still fill their limits.
+**Fix.** On both ports, a connection is charged to its first user, who gets at most seven eighths. The others share what
+is left, and 256 more. A new connection cannot be refused, since it may be the administrator's: it replaces the oldest
+unauthenticated one of the address that has the most. A shorter timeout would not do, as a client can reconnect. Every
+`FairQueue` that is full now displaces the newest work of its longest share.
 
-**Cost.** One user has at most 3,584 sessions on a gateway.
+On a real gateway, the administrator was refused beside 9,000 idle HTTP connections, 9,000 of one user, or 4,600 idle
+PostgreSQL connections, and now is served. The full password queue was reproduced only in its test.
 
-**Test.** `test_sessions_of_one_user_leave_room_for_another` in `tests/postgres/test_session.py`.
+**Cost.** One user has at most 3,584 sessions and 7,168 HTTP connections on a gateway. Two users together can still fill a
+limit, and wrong passwords can still delay the first HTTP sign-in of the user that they name.
+
+**Tests.** Those on unauthenticated connections, handshakes and one user's connections in
+`tests/gateway/test_http_limits.py` and `tests/postgres/test_session.py`, and
+`test_wrong_passwords_of_many_users_do_not_exclude_another` in `tests/gateway/test_catalog.py`.

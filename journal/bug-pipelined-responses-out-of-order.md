@@ -9,7 +9,12 @@
 
 **Fix.** The refusal waits until every complete request is answered, and the incomplete request does not run.
 
-**Cost.** Pipelined requests past 16 KiB get 413, where 0.3.0 stored them. Buffering them would let clients without
-credentials hold memory.
+That still gave 413 to pipelined requests past 16 KiB, which 0.3.0 stored. Now a connection does not parse past a complete,
+unanswered request. It keeps the rest of its last read, and stops reading once that exceeds 16 KiB, so the remainder
+waits in the socket. Those bytes are charged by user to a limit of 128 MiB. A real gateway stored 21 pipelined uploads of up
+to 4 MB, and answered them in order.
 
-**Test.** `test_refusal_of_a_pipelined_upload_follows_the_earlier_responses` in `tests/gateway/test_http_limits.py`.
+**Cost.** About 450 connections that pipeline at once can reach that limit, and get 429. A connection that does not read
+notices a disconnect late.
+
+**Tests.** The two on pipelining in `tests/gateway/test_http_limits.py`.

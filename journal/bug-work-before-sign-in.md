@@ -11,7 +11,7 @@ number, but not their total.
 **Fix.** A password has at most 1,024 characters after normalization, and so has the first SCRAM message, whose user
 name gets the same preparation. Passwords are checked in a thread, behind a bounded queue that is fair among user names.
 Unknown names share one decoy, so they take as long. `HttpConnection` feeds the parser in slices until a request is
-authenticated, and refuses 16 KiB of headers, trailers or pipelined requests. A connection whose refused body waits to
+authenticated, and refuses 16 KiB of headers or trailers. A connection whose refused body waits to
 be discarded does not read meanwhile.
 
 Lowering aiohttp's two limits cannot do that: 32 headers of 4 KiB would already refuse browsers with cookies, and still

@@ -26,6 +26,7 @@ class FairQueue:
 
     Each user has two shares: one for work that is known to be cheap, and one for the rest. A share that holds no slot
     gets one of _EXTRA_SLOT_COUNT more at once, so it need not wait until another share's long work ends.
+    When the queue as a whole is full, new work displaces the newest of the share that has the most waiting.
     """
 
     def __init__(self, slot_count: int, queue_length: int, description: str) -> None:
@@ -33,7 +34,7 @@ class FairQueue:
         self._queue_length = queue_length  # Per share.
         self._description = description
         self._held_counts: Counter[_Share] = Counter()
-        self._waiters: dict[_Share, deque[asyncio.Future[None]]] = {}
+        self._waiters: dict[_Share, deque[asyncio.Future[bool]]] = {}  # A displaced waiter's result is False.
 
     @asynccontextmanager
     async def hold_slot(self, deadline: float, is_cheap: bool = False) -> AsyncIterator[None]:
@@ -46,12 +47,8 @@ class FairQueue:
     async def acquire_slot(self, deadline: float, is_cheap: bool) -> Callable[[], None]:
         """Wait until `deadline`, a time.monotonic() value, as the current query's user. Return the release function."""
         share = (get_user_name(), is_cheap)
-        if not self._can_grant_slot(share) and (
-            len(self._waiters.get(share, ())) >= self._queue_length
-            or sum(map(len, self._waiters.values())) >= _MAX_FULL_QUEUE_COUNT * self._queue_length
-        ):
-            message = f"the queue of {self._description} is at its limit of {self._queue_length} per user; retry later"
-            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        if not self._can_grant_slot(share):
+            self._ensure_queue_capacity(share)
         grant = asyncio.get_running_loop().create_future()
         self._waiters.setdefault(share, deque()).append(grant)
         self._grant_slots()
@@ -61,15 +58,31 @@ class FairQueue:
             if not grant.done():
                 message = f"the timeout expired in the queue of {self._description}; retry later"
                 raise DraftmarkError(ErrorCode.OVERLOADED, message)
+            if not grant.result():
+                raise self._create_full_error()
         except BaseException:
-            if grant.done():
-                self._release_slot(share)
-            else:
+            if not grant.done():
                 self._waiters[share].remove(grant)
                 if not self._waiters[share]:
                     del self._waiters[share]
+            elif grant.result():
+                self._release_slot(share)
             raise
         return lambda: self._release_slot(share)
+
+    def _ensure_queue_capacity(self, share: _Share) -> None:
+        waiter_count = len(self._waiters.get(share, ()))
+        if waiter_count >= self._queue_length:
+            raise self._create_full_error()
+        if sum(map(len, self._waiters.values())) >= _MAX_FULL_QUEUE_COUNT * self._queue_length:
+            longest_queue = max(self._waiters.values(), key=len)
+            if len(longest_queue) <= waiter_count + 1:
+                raise self._create_full_error()
+            longest_queue.pop().set_result(False)
+
+    def _create_full_error(self) -> DraftmarkError:
+        message = f"the queue of {self._description} is at its limit of {self._queue_length} per user; retry later"
+        return DraftmarkError(ErrorCode.OVERLOADED, message)
 
     def has_waiters(self) -> bool:
         """Return whether the current query's user has work in the queue that is not cheap."""
@@ -85,7 +98,7 @@ class FairQueue:
     def _grant_slots(self) -> None:
         while self._waiters and self._can_grant_slot(share := min(self._waiters, key=self._held_counts.__getitem__)):
             waiters = self._waiters.pop(share)
-            waiters.popleft().set_result(None)
+            waiters.popleft().set_result(True)
             self._held_counts[share] += 1
             if waiters:
                 self._waiters[share] = waiters  # Now last among the shares that hold as many slots.

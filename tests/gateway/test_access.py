@@ -103,7 +103,8 @@ def test_grant_follows_its_table_and_applies_to_open_connections(cluster, sessio
         assert not can_select(f"{table}_old")
         session.run_query(f"ALTER USER {user} PASSWORD 'second phrase'")
         session.run_query(f"GRANT SELECT ON {table} TO {user}")
-        assert not can_select(table)
+        with pytest.raises(psycopg.OperationalError, match="has changed"):
+            can_select(table)
 
 
 def test_invalid_grants_are_refused(session):

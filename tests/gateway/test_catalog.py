@@ -146,3 +146,23 @@ def test_wrong_passwords_block_neither_the_event_loop_nor_another_user(monkeypat
             await change_catalog(catalog, CreateUser("bob", "\ufdfa" * 100), 5)
 
     asyncio.run(run())
+
+
+def test_wrong_passwords_of_many_users_do_not_exclude_another(monkeypatch):
+    may_finish, names = threading.Event(), ["ann", "bob", "eve", "ida", "draftmark", "unknown"]
+
+    async def run():
+        catalog = Catalog(MemoryCoordinator(), "token")
+        await asyncio.gather(*(change_catalog(catalog, CreateUser(name, "right"), 20) for name in names[:4]))
+        monkeypatch.setattr(UserRecord, "verify_password", lambda _, text: may_finish.wait(20) and "right" in text)
+        monkeypatch.setattr(catalog, "has_lease", lambda: True)
+        tokens = [f"{name}:{index}" for name in names[1:] for index in range(300)] + ["ann:wrong", "ann:right"]
+        attempts = asyncio.gather(*(catalog.find_user_by_token(token, 5) for token in tokens), return_exceptions=True)
+        for _ in range(10):
+            await asyncio.sleep(0)
+        may_finish.set()
+        *failures, user = await attempts
+        assert user == catalog.users["ann"]
+        assert failures.count(None) <= 4 * 256 + len(names)
+
+    asyncio.run(run())

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import ssl
+from contextlib import ExitStack
 
 import httpx
 import pytest
@@ -58,10 +59,58 @@ def test_connection_past_the_limit_gets_429(cluster, open_gateway, monkeypatch):
     monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 1)
 
     async def check(client):
-        assert (await client.get("/ready")).status_code == 200
-        async with httpx.AsyncClient(base_url=client.base_url, trust_env=False) as second_client:
-            assert_error(await second_client.get("/ready"), 429, "overloaded", "connections")
-        assert (await client.get("/ready")).status_code == 200
+        assert (await client.get("/v1/tables")).status_code == 200
+        async with httpx.AsyncClient(base_url=client.base_url, headers=client.headers, trust_env=False) as other:
+            assert_error(await other.get("/v1/tables"), 429, "overloaded", "connections")
+        assert (await client.get("/v1/tables")).status_code == 200
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+async def open_stream(stack, client, data):
+    reader, writer = await asyncio.open_connection(client.base_url.host, client.base_url.port)
+    stack.callback(writer.close)
+    writer.write(data)
+    return reader
+
+
+@pytest.mark.parametrize("data", [b"", b"GET /ready HT", b"GET /v1/tables HTTP/1.1\r\nHost: x\r\n\r\n"])
+def test_unauthenticated_connections_do_not_exclude_a_user(cluster, open_gateway, monkeypatch, data):
+    monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 8)
+
+    async def check(client):
+        with ExitStack() as stack:
+            readers = [await open_stream(stack, client, data) for _ in range(300)]
+            assert (await client.get("/v1/tables")).status_code == 200
+            assert b" 429 " in await asyncio.wait_for(readers[0].read(), 20)
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+def test_unfinished_tls_handshakes_are_bounded(cluster, open_gateway, monkeypatch, tmp_path):
+    monkeypatch.setattr("draftmark.protocols.http.listener._MAX_HANDSHAKE_COUNT", 4)
+    tls = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"])
+
+    async def check(client):
+        with ExitStack() as stack:
+            readers = [await open_stream(stack, client, b"") for _ in range(4)]
+            assert (await client.get("/v1/tables")).status_code == 200
+            assert await asyncio.wait_for(readers[0].read(), 20) == b""
+
+    client_context = ssl.create_default_context(cafile=tls.ca_file)
+    run_with_server(open_gateway, cluster.token, check, create_server_context(tls), client_context)
+
+
+def test_connections_of_one_user_leave_room_for_another(cluster, session, open_gateway, monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 8)
+    session.run_query("CREATE USER large_pool PASSWORD 'secret'")
+    request = b"GET /v1/tables HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer large_pool:secret\r\n\r\n"
+
+    async def check(client):
+        with ExitStack() as stack:
+            lines = [await (await open_stream(stack, client, request)).readline() for _ in range(9)]
+            assert [int(line.split()[1]) for line in lines] == [200] * 7 + [429] * 2
+            assert (await client.get("/v1/tables")).status_code == 200
 
     run_with_server(open_gateway, cluster.token, check)
 
@@ -145,15 +194,62 @@ def test_stalled_uploads_of_one_user_do_not_exclude_another(cluster, session, op
     run_with_server(open_gateway, "second_producer:secret", check)
 
 
-def test_refusal_of_a_pipelined_upload_follows_the_earlier_responses(cluster, session, open_gateway):
-    table = session.create_table("x BIGINT")
-    head = f"POST /v1/tables/{table}/rows HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.token}\r\n"
-    template = head.encode() + b"Content-Type: text/csv\r\nContent-Length: %d\r\n\r\n%s"
-    bodies = [b"x\n" + b"1\n" * row_count for row_count in (1, 10, 20_000)]
+def encode_upload_head(table, token, headers):
+    start = f"POST /v1/tables/{table}/rows HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
+    return f"{start}Content-Type: text/csv\r\n{headers}\r\n\r\n".encode()
+
+
+def encode_uploads(table, token, row_counts):
+    bodies = [b"x\n" + b"1\n" * row_count for row_count in row_counts]
+    return b"".join(encode_upload_head(table, token, f"Content-Length: {len(body)}") + body for body in bodies)
+
+
+def test_pipelined_requests_of_any_size_are_answered_in_order(cluster, session, open_gateway, monkeypatch):
+    monkeypatch.setattr(server, "MAX_PIPELINED_BYTES", 700_000)
+    table, row_counts = session.create_table("x BIGINT"), [1, 10, 20_000, 700_000, 3, 4, 900_000, 9000, 9001]
+    missing = b"GET /missing HTTP/1.1\r\nHost: x\r\n%s\r\n"
+    data = missing % b"" * 1000 + encode_uploads(table, cluster.token, row_counts) + missing % b"Connection: close\r\n"
 
     async def check(client):
-        response = await exchange_bytes(client, b"".join(template % (len(body), body) for body in bodies))
-        assert re.findall(rb"HTTP/1.1 (\d+)", response) == [b"200", b"200", b"413"]
+        for response in await asyncio.gather(exchange_bytes(client, data), exchange_bytes(client, data)):
+            assert re.findall(rb"HTTP/1.1 (\d+)", response) == [b"401"] * 1000 + [b"200"] * len(row_counts) + [b"401"]
+            assert list(map(int, re.findall(rb'"row_count":(\d+)', response))) == row_counts
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+def test_refusal_of_a_pipelined_upload_follows_the_earlier_responses(cluster, session, open_gateway, monkeypatch):
+    table, create_limits = session.create_table("x BIGINT"), server.ConnectionLimits
+
+    def create_full_limits(*arguments):
+        limits = create_limits(*arguments)
+        limits.pipelined_bytes.reserve(server.MAX_PIPELINED_BYTES)
+        return limits
+
+    monkeypatch.setattr(server, "ConnectionLimits", create_full_limits)
+
+    async def check(client):
+        response = await exchange_bytes(client, encode_uploads(table, cluster.token, (1, 10, 20_000)))
+        assert re.findall(rb"HTTP/1.1 (\d+)", response) == [b"200", b"200", b"429"]
+        assert (await client.post("/v1/query", json={"sql": "SELECT 1" + " " * 500_000})).status_code == 200
 
     run_with_server(open_gateway, cluster.token, check)
     assert session.run_query(f"SELECT COUNT(*) FROM {table}", mode="exact")["rows"][0][0] == 11
+
+
+def test_malformed_chunk_of_a_running_upload_gets_400(cluster, session, open_gateway, monkeypatch):
+    table = session.create_table("x BIGINT")
+    is_reading, read_body = asyncio.Event(), handlers._read_body
+    monkeypatch.setattr(handlers, "_read_body", lambda *arguments: is_reading.set() or read_body(*arguments))
+
+    async def check(client):
+        reader, writer = await asyncio.open_connection(client.base_url.host, client.base_url.port)
+        writer.write(encode_upload_head(table, cluster.token, "Transfer-Encoding: chunked") + b"4\r\nx\n1\n\r\n")
+        await is_reading.wait()
+        writer.write(b"zz\r\n")
+        response = await asyncio.wait_for(reader.read(), 20)
+        writer.close()
+        assert re.findall(rb"HTTP/1.\d (\d+)", response) == [b"400"]
+
+    run_with_server(open_gateway, cluster.token, check)
+    assert session.run_query(f"SELECT COUNT(*) FROM {table}", mode="exact")["rows"][0][0] == 0

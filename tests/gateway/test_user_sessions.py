@@ -37,7 +37,7 @@ def test_session_of_a_dropped_user_is_refused_after_its_name_is_reused(cluster, 
         assert connection.execute(f"DROP TABLE {table}").statusmessage == "DROP TABLE"
 
 
-def test_session_follows_its_role_but_gains_no_rights_after_a_password_change(cluster, session, user_name):
+def test_session_follows_its_role_and_ends_after_a_password_change(cluster, session, user_name):
     session.run_query(f"CREATE USER {user_name} PASSWORD 'first phrase'")
     with (
         connect_user(cluster, user_name) as connection,
@@ -54,9 +54,9 @@ def test_session_follows_its_role_but_gains_no_rights_after_a_password_change(cl
         assert list_visible_users() == {user_name}
         token_session.run_query("SELECT 1")
         session.run_query(f"ALTER USER {user_name} PASSWORD 'second phrase' ROLE admin")
-        assert list_visible_users() == {user_name}
-        with pytest.raises(psycopg.errors.InsufficientPrivilege):
-            connection.execute("DROP TABLE IF EXISTS absent")
+        with pytest.raises(psycopg.OperationalError, match="has changed"):
+            list_visible_users()
+        assert connection.closed
         assert_error(token_session.post_query("SELECT 1"), 401, "unauthenticated")
 
 

@@ -1,5 +1,6 @@
 """The session's behaviour, through psycopg."""
 
+import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -270,3 +271,18 @@ def test_sessions_of_one_user_leave_room_for_another(monkeypatch):
         with pytest.raises(psycopg.OperationalError, match="the user is at its limit of 14"):
             psycopg.connect(gateway.get_url("analyst"))
         assert stack.enter_context(psycopg.connect(gateway.get_url())).execute(QUERY).rowcount == 2
+
+
+def test_unauthenticated_connections_do_not_exclude_a_user(monkeypatch):
+    monkeypatch.setattr("draftmark.protocols.postgres.server.MAX_CONNECTION_COUNT", 8)
+    with serve_fake_gateway() as gateway, ExitStack() as stack:
+        earlier = stack.enter_context(psycopg.connect(gateway.get_url()))
+        sockets = [
+            stack.enter_context(socket.create_connection((earlier.info.host, earlier.info.port), 20, (source, 0)))
+            for source in ["127.0.0.1"] + ["127.0.0.2"] * 300
+        ]
+        later = stack.enter_context(psycopg.connect(gateway.get_url()))
+        assert earlier.execute(QUERY).rowcount == later.execute(QUERY).rowcount == 2
+        assert b"C53300" in sockets[1].recv(1000)
+        sockets[0].sendall(bytes.fromhex("0000000804d2162f"))  # An SSL request, from the address with few connections.
+        assert sockets[0].recv(1000) == b"N"

@@ -70,6 +70,15 @@ def test_read_only_transaction_refuses_changes(connection, requests, preparation
     assert requests == []
 
 
+@pytest.mark.parametrize("sql", ["RESET transaction_read_only", "SET transaction_read_only TO DEFAULT"])
+@pytest.mark.parametrize("preparation", ["BEGIN READ ONLY", "SET default_transaction_read_only = on"])
+def test_read_only_mode_cannot_be_reset(connection, requests, preparation, sql):
+    connection.execute(preparation)
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute(f"{sql}; TRUNCATE t; COMMIT")
+    assert requests == []
+
+
 def test_read_only_mode_lasts_for_one_transaction(fake_gateway, connection, requests):
     connection.execute("BEGIN; SET transaction_read_only = on; COMMIT")
     connection.execute(CREATE_TABLE)

@@ -23,6 +23,10 @@ USERS_SCHEMA = pa.schema(dict.fromkeys(("user_name", "role", "grants"), pa.strin
 _MECHANISM = ScramMechanism("SCRAM-SHA-256")
 
 
+class PasswordChangedError(DraftmarkError):
+    """The password that a session presented has been replaced. The session must end, so that a pool reconnects."""
+
+
 class UserRecord(msgspec.Struct, frozen=True):
     name: str
     role: Role
@@ -70,15 +74,13 @@ def create_credentials(password: str) -> ScramCredentials:
 
 
 def update_user(user: User, record: UserRecord | None) -> User:
-    """Return `user` with its current role and grants. `record` is the one that now has its name.
-
-    As in PostgreSQL, a session survives a change of password. From then on, it can lose rights but gains none.
-    """
+    """Return `user` with its current role and grants. `record` is the one that now has its name."""
     if record is None or record.user_id != user.user_id:
         raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'user "{user.name}" of this session no longer exists')
-    has_current_password = record.credentials[0] == user.password_salt
-    role = record.role if has_current_password else min(record.role, user.role, key=ROLES.index)
-    grants = record.grants if has_current_password else record.grants & user.grants
+    # The cluster token cannot change, and each process salts it differently.
+    if record.credentials[0] != user.password_salt and user.name != ADMIN_USER_NAME:
+        raise PasswordChangedError(ErrorCode.UNAUTHENTICATED, f'the password of user "{user.name}" has changed')
+    role, grants = record.role, record.grants
     return user if (role, grants) == (user.role, user.grants) else replace(user, role=role, grants=grants)
 
 

@@ -13,14 +13,17 @@ from aiohttp import web
 from prometheus_client import CollectorRegistry
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.admission import CapacityLimit
 from draftmark.gateway.api import Gateway, User
-from draftmark.protocols.http.connection import MAX_HEAD_BYTES, HttpConnection, refuse_connection
+from draftmark.protocols.connection_limit import ConnectionLimit
+from draftmark.protocols.http.connection import MAX_HEAD_BYTES, ConnectionLimits, HttpConnection
 from draftmark.protocols.http.console import create_console_routes
 from draftmark.protocols.http.handlers import USER_KEY, Handlers, create_json_response
 from draftmark.protocols.http.json_rows import compile_json_kernel
 from draftmark.protocols.http.listener import Listener
 
 MAX_CONNECTION_COUNT = 8192
+MAX_PIPELINED_BYTES = 128 << 20
 
 _DISCARD_TIMEOUT_S = 30
 _STATUS_BY_CODE = {
@@ -65,8 +68,13 @@ class HttpServer:
             ]
         )
         self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=5)
-        message = f"the request line and headers, or the pipelined requests, exceed the limit of {MAX_HEAD_BYTES} bytes"
-        self._head_refusal = _encode_refusal(DraftmarkError(ErrorCode.LIMIT_EXCEEDED, message))
+        self._limits = ConnectionLimits(
+            ConnectionLimit(MAX_CONNECTION_COUNT, "HTTP connections"),
+            CapacityLimit(MAX_PIPELINED_BYTES, "bytes of pipelined requests"),
+            _encode_refusal(ErrorCode.OVERLOADED, f"HTTP connections exceed the limit of {MAX_CONNECTION_COUNT}"),
+            _encode_refusal(ErrorCode.OVERLOADED, f"pipelined requests exceed {MAX_PIPELINED_BYTES} bytes in all"),
+            _encode_refusal(ErrorCode.LIMIT_EXCEEDED, f"the request line and headers exceed {MAX_HEAD_BYTES} bytes"),
+        )
 
     async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Listen on `host` and `port` (0 for any free port), and return the bound port."""
@@ -83,9 +91,7 @@ class HttpServer:
     def _create_protocol(self) -> asyncio.Protocol:
         server = self._runner.server
         assert server is not None
-        if len(server.connections) >= MAX_CONNECTION_COUNT:
-            return _RefusingProtocol()
-        return HttpConnection(server, self._head_refusal)
+        return HttpConnection(server, self._limits)
 
     @web.middleware
     async def _discard_unread_body(
@@ -113,8 +119,14 @@ class HttpServer:
     ) -> web.StreamResponse:
         try:
             if request.path not in self._public_paths:
-                request[USER_KEY] = await self._authenticate_request(request)
-                cast(HttpConnection, request.protocol).authenticated_body = request.content
+                user = await self._authenticate_request(request)
+                try:
+                    cast(HttpConnection, request.protocol).admit_request(user.name, request.content)
+                except DraftmarkError as error:
+                    response = _create_error_response(error, _STATUS_BY_CODE[error.code])
+                    response.force_close()
+                    return response
+                request[USER_KEY] = user
             return await handler(request)
         except DraftmarkError as error:
             return _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
@@ -134,16 +146,8 @@ class HttpServer:
         return await self._gateway.authenticate_token(token.strip())
 
 
-class _RefusingProtocol(asyncio.Protocol):
-    """Answers a connection past MAX_CONNECTION_COUNT with 429 and closes it."""
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        message = f"the gateway has reached its limit of {MAX_CONNECTION_COUNT} HTTP connections"
-        response = _encode_refusal(DraftmarkError(ErrorCode.OVERLOADED, message))
-        refuse_connection(cast(asyncio.Transport, transport), response)
-
-
-def _encode_refusal(error: DraftmarkError) -> bytes:
+def _encode_refusal(code: ErrorCode, message: str) -> bytes:
+    error = DraftmarkError(code, message)
     status, body = HTTPStatus(_STATUS_BY_CODE[error.code]), msgspec.json.encode(_describe_error(error))
     head = f"HTTP/1.1 {status} {status.phrase}\r\nConnection: close\r\n" + "Retry-After: 1\r\n" * error.retryable
     return f"{head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body

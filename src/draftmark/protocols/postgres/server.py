@@ -5,8 +5,9 @@ import logging
 import ssl
 
 from draftmark.errors import DraftmarkError
-from draftmark.gateway.admission import CapacityLimit, create_request_limit
+from draftmark.gateway.admission import create_request_limit
 from draftmark.gateway.api import Gateway
+from draftmark.protocols.connection_limit import ConnectionLimit, Evictor
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.backends import BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
@@ -21,8 +22,6 @@ from draftmark.protocols.postgres.startup import authenticate_user, collect_sett
 MAX_CONNECTION_COUNT = 4096
 AUTHENTICATION_TIMEOUT_S = 30.0
 
-_MAX_REFUSING_CONNECTION_COUNT = 256  # Past the limit, these are still read up to their startup message.
-
 logger = logging.getLogger(__name__)
 
 
@@ -33,7 +32,7 @@ class PostgresServer:
         self._registry = BackendRegistry()
         self._catalog_engine = CatalogEngine()
         self._request_bytes = create_request_limit()
-        self._session_limit = CapacityLimit(MAX_CONNECTION_COUNT, "PostgreSQL connections")
+        self._connection_limit = ConnectionLimit(MAX_CONNECTION_COUNT, "PostgreSQL connections")
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start(self, host: str, port: int) -> None:
@@ -53,30 +52,36 @@ class PostgresServer:
 
     def _accept_client(self, reader: ClientReader, writer: asyncio.StreamWriter) -> None:
         connection = Connection(reader, writer, self._request_bytes)
-        if len(self._tasks) >= MAX_CONNECTION_COUNT + _MAX_REFUSING_CONNECTION_COUNT:
-            _send_fatal_error(connection, _build_connection_limit_error())
-            connection.close()
-            return
-        task = asyncio.create_task(self._serve_client(connection, is_refused=len(self._tasks) >= MAX_CONNECTION_COUNT))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
-    async def _serve_client(self, connection: Connection, is_refused: bool) -> None:
+        def evict_connection() -> None:
+            _send_fatal_error(connection, _build_connection_limit_error())
+            task.cancel()
+
+        def close_connection(_: object) -> None:  # A task that is cancelled before it starts runs no `finally`.
+            self._tasks.discard(task)
+            self._connection_limit.remove_connection(evict_connection)
+            connection.close()
+
+        task = asyncio.create_task(self._serve_client(connection, evict_connection))
+        self._tasks.add(task)
+        task.add_done_callback(close_connection)
+        self._connection_limit.add_connection(evict_connection, writer.get_extra_info("peername"))
+
+    async def _serve_client(self, connection: Connection, evict: Evictor) -> None:
         try:
             async with asyncio.timeout(AUTHENTICATION_TIMEOUT_S):
                 startup = await read_startup(connection, self._ssl_context)
                 if isinstance(startup, CancelRequest):
                     self._registry.cancel_statement(startup.process_id, startup.secret_key)
                     return
-                if is_refused:  # libpq would not show an error that came in reply to its SSL request.
+                # libpq would not show an error that came in reply to its SSL request.
+                if self._connection_limit.authenticated_count >= MAX_CONNECTION_COUNT:
                     raise _build_connection_limit_error()
                 user = await authenticate_user(connection, startup, self._gateway)
             connection.set_user(user.name)
             settings = Settings(collect_settings(startup, user))
-            with (
-                self._session_limit.reserve(1, user.name),
-                self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend,
-            ):
+            self._connection_limit.assign_user(evict, user.name)
+            with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
                 executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings, connection)
                 await Session(connection, executor, backend, settings).run()
         except PostgresError as error:
@@ -87,8 +92,6 @@ class PostgresServer:
             logger.debug("PostgreSQL connection ended: %r", error)
         except Exception:
             logger.exception("PostgreSQL session failed")
-        finally:
-            connection.close()
 
 
 def _build_connection_limit_error() -> PostgresError:

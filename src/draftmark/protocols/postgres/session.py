@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
+from draftmark.gateway.users import PasswordChangedError
 from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
@@ -136,10 +137,10 @@ class Session:
             return True
         except PostgresError as error:
             failure = error
+        except (ConnectionError, PasswordChangedError):
+            raise
         except DraftmarkError as error:
             failure = convert_error(error)
-        except ConnectionError:
-            raise
         except Exception:
             logger.exception("PostgreSQL request failed")
             failure = PostgresError(SqlState.INTERNAL_ERROR, "internal error; see the gateway log")

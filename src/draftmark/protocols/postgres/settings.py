@@ -166,6 +166,8 @@ class Settings:
         setting = _find_setting(name)
         if setting.normalize is None:
             raise PostgresError(SqlState.CANNOT_CHANGE_PARAMETER, f'parameter "{setting.name}" cannot be changed')
+        if (setting.name, value) == (READ_ONLY_SETTING, None) and self.values[setting.name] == "on":
+            raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f'parameter "{setting.name}" cannot be reset')
         try:
             if len(value or "") > MAX_VALUE_LENGTH:
                 raise ValueError(f"it exceeds {MAX_VALUE_LENGTH} characters")
