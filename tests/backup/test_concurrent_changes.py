@@ -152,3 +152,12 @@ def test_a_restore_finishes_after_a_change_to_a_table_that_has_its_name(tmp_path
         assert len(await operator.restore_backup()) == 2
 
     run_operator(tmp_path, scenario)
+
+
+def test_a_backup_does_not_need_a_tick_within_the_timeout_of_a_replica(tmp_path, monkeypatch):
+    async def scenario(operator):
+        monkeypatch.setattr("draftmark.node.backup_service._CATCH_UP_TIMEOUT_S", 0)
+        monkeypatch.setattr(retries, "STALL_TIMEOUT_S", -1)
+        assert (await operator.write_backup()).row_count == 1000
+
+    run_operator(tmp_path, scenario)

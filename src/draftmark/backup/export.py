@@ -128,6 +128,7 @@ class BackupWriter:
     async def _export_records(self, state: ClusterState) -> tuple[list[str], list[UnfinishedBatch]]:
         """Return the names of the files of finished records, and the unfinished batches with rows in the backup."""
         context = self._context
+        await wait_for_view(context, state.period.max_opened_tick)  # An idle tick can outlast a replica's timeout.
         batches = await list_unfinished_batches(context, self._shard_client, state)
         # A batch that is still unfinished at a later tick had released none of its pieces when they were listed.
         min_tick = (await wait_for_view(context, await read_issued_tick(context) + 1)).tick if batches else 0
