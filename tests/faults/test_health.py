@@ -80,6 +80,7 @@ def test_cut_links_are_routed_around_and_named(cluster, session, write_and_count
         wait_for_problems(cluster, session, {*expected_problems, ("coordinator_link", "node-1")})
         nodes = [{"node_id": node_id, "state": "degraded"} for node_id in NODES[:2]]
         wait_for_readiness(session, {"ready": True, "impaired_nodes": nodes})
+        assert session.get("/ready", headers={"Authorization": ""}).json() == {"ready": True}
         assert session.get("/v1/status").json()["nodes"] == [*nodes, {"node_id": "node-2", "state": "up"}]
         assert 'draftmark_node_state{node_id="node-0",state="degraded"} 1' in session.get("/metrics").text
 
@@ -88,6 +89,8 @@ def test_gateway_that_reaches_no_node_is_not_ready(cluster, session):
     with cluster.cut_links(("gateway-0", node_id) for node_id in NODES):
         wait_for_problems(cluster, session, {("not_ready", "gateway-0")})
         assert_error(session.get("/ready"), 503, "unavailable", "cannot reach most nodes, including node-")
+        response = session.get("/ready", headers={"Authorization": "Bearer wrong"})
+        assert response.json()["error"]["message"] == "the gateway cannot reach most nodes"
         assert {node["state"] for node in session.get("/v1/status").json()["nodes"]} == {"unreachable"}
     wait_for_readiness(session, {"ready": True})
 

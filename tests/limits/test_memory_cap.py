@@ -238,19 +238,24 @@ def open_connections(stack, url, connection_count):
 
 
 def test_http_connection_past_the_limit_is_refused(cluster, session, exit_stack):
-    session.run_query("SELECT 1")
+    session.run_query("CREATE USER http_pool PASSWORD 'secret'")
     connections = open_connections(exit_stack, cluster.gateways[0].http_url, 8191)
-    connections[-1].sendall(b"GET /ready HTTP/1.1\r\nHost: gateway\r\n\r\n")
-    assert connections[-1].recv(12) == b"HTTP/1.1 200"
+    for connection, token in zip(connections, ["http_pool:secret"] * 7168 + [cluster.token] * 1023, strict=True):
+        connection.sendall(f"GET /absent HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+    assert {connection.recv(12) for connection in connections} == {b"HTTP/1.1 404"}
     with Session(cluster.gateways[0].http_url, cluster.token) as refused_session:
         assert_error(refused_session.post_query("SELECT 1"), 429, "overloaded", "8192")
     assert session.run_query("SELECT COUNT(*) FROM narrow")["rows"] == [[0, 0, 0]]
 
 
-def test_postgres_connection_past_the_limit_is_refused(cluster, exit_stack):
+def test_postgres_connection_past_the_limit_is_refused(cluster, session, exit_stack):
     url = cluster.gateways[0].postgres_url
     connection = exit_stack.enter_context(psycopg.connect(url, autocommit=True))
-    open_connections(exit_stack, url, 4095)
+    session.run_query("CREATE USER postgres_pool PASSWORD 'secret'")
+    credentials = [{"user": "postgres_pool", "password": "secret"}] * 3584 + [{}] * 511
+    with ThreadPoolExecutor(4) as executor:
+        for pooled_connection in executor.map(lambda options: psycopg.connect(url, **options), credentials):
+            exit_stack.callback(pooled_connection.close)
     with pytest.raises(psycopg.OperationalError, match="limit of 4096"):
         psycopg.connect(url)
     assert connection.execute("SELECT COUNT(*) FROM narrow").fetchone()[0] == 0

@@ -13,18 +13,19 @@ from draftmark.model import batches
 from draftmark.model.format.model import ARRIVALS, COUNTS, PROFILE, SERIES, TOTALS, TOTALS_ROUNDING_SHARE
 from draftmark.model.model_set import ModelSet
 from draftmark.model.training import reports, summaries
-from draftmark.model.training.blocks import DENSITY_FAMILY
+from draftmark.model.training.blocks import DENSITY_FAMILY, BlockLayout, add_to_block, list_slices
 from draftmark.model.training.packed_rows import find_leaves
 from draftmark.model.training.reports import (
     Report,
     RowSummer,
     combine_reports,
     decode_slices,
-    encode_blocks,
+    encode_slices,
     report_rows,
 )
 from draftmark.model.training.row_encoding import encode_rows
 from draftmark.model.training.sizing import choose_limits, partition_for_one_core
+from draftmark.model.training.tier_sums import allocate_tier_sums
 from draftmark.model.training.window_training import (
     ReportRequest,
     WindowMerger,
@@ -59,7 +60,16 @@ def sum_rows(plan, rows):
     summer = RowSummer(SCHEMA, plan)
     for batch in batches.iterate_batches(SCHEMA, [rows]):
         summer.add_batch(batch)
-    return summer, dict(summer.finish_blocks())
+    blocks = dict(BlockLayout(plan, summer.statistics[-1].counts).allocate_blocks())
+    for block_slice, sums in summer.finish_slices():
+        add_to_block(block_slice.select_sums(blocks[block_slice.block_id]), sums)
+    return summer, blocks
+
+
+def encode_blocks(plan, time_counts, blocks, seed):
+    blocks = dict(blocks)
+    slices = [(each, each.select_sums(blocks[each.block_id])) for each in list_slices(plan)]
+    return encode_slices(plan, time_counts, slices, seed)
 
 
 def assert_sums(actual, indices, addends):
@@ -263,3 +273,16 @@ def test_leaves_match_a_descent_in_numpy(plan, row_count):
 def test_merger_with_one_core_partitions_the_large_reports_of_few_hosts(host_count, max_bytes, expected):
     limits = choose_limits(SCHEMA, 100_000_000, max_bytes, host_count, is_settled=False)
     assert (limits.partition_count, partition_for_one_core(limits).partition_count) == (1, expected)
+
+
+def test_report_allocates_the_sums_of_one_slice_at_a_time(plan, monkeypatch):
+    key_counts = []
+
+    def record_allocation(tier, tree_count):
+        key_counts.append(tier["key_count"])
+        return allocate_tier_sums(tier, tree_count)
+
+    monkeypatch.setattr("draftmark.model.training.blocks._MAX_SLICE_VALUE_COUNT", 1)
+    monkeypatch.setattr("draftmark.model.training.blocks.allocate_tier_sums", record_allocation)
+    report_rows(SCHEMA, plan, [ROWS[:3000]], 0)
+    assert set(key_counts) == {1}

@@ -14,6 +14,7 @@ from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Or, RangeCondition, TextCondition
 from draftmark.storage import checkpoints, compaction, segment_writer
 from draftmark.storage.commands import DropRows
+from draftmark.storage.manifest import MANIFEST_NAME, read_manifest
 from draftmark.storage.shard_store import ShardStore
 from tests.store.helpers import (
     SCHEMA,
@@ -309,3 +310,27 @@ def test_retention_and_dropped_tables_delete_files(tmp_path):
     assert not list(tmp_path.glob("*.segment"))
     with pytest.raises(DraftmarkError, match="dropped"):
         read_all_rows(store)
+
+
+@pytest.mark.parametrize("is_flushed", [False, True])
+def test_chunks_of_a_widened_table_are_bounded_in_bytes(tmp_path, is_flushed):
+    added_columns = tuple(Column(f"added_{index}", ColumnType.DOUBLE) for index in range(250))
+    store, schema = open_store(tmp_path), msgspec.structs.replace(SCHEMA, columns=SCHEMA.columns + added_columns)
+    for start in range(0, 100_000, 10_000):
+        append_rows(store, generate_rows(start, 10_000))
+    tick = close_tick(store)
+    if is_flushed:
+        asyncio.run(store.checkpoint())
+        store = open_store(tmp_path)
+    row_counts, sizes_bytes = zip(*((len(each), each.nbytes) for each in store.read_rows(schema, 0, tick)), strict=True)
+    assert sum(row_counts) == 100_000 and max(sizes_bytes) < 80 << 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest lists every tick of every segment")
+def test_manifest_does_not_grow_with_the_ticks_of_a_segment(tmp_path):
+    store, rows = open_store(tmp_path), generate_rows(0, 1)
+    for _ in range(500):
+        append_rows(store, rows)
+        close_tick(store)
+    asyncio.run(store.checkpoint())
+    assert len(msgspec.msgpack.encode(read_manifest(tmp_path / MANIFEST_NAME, store.shard_id).tables)) < 4000

@@ -273,3 +273,10 @@ def test_keys_are_counted_once_across_models_and_the_largest_columns_are_omitted
     )
     coarsening = choose_coarsening(schema, TableView(models), 50_000)
     assert (coarsening and coarsening.omitted_columns) == expected_columns
+
+
+def test_long_group_values_count_toward_the_key_limit_by_their_bytes():
+    schema = TableSchema("events", (Column("a", ColumnType.TEXT),), group_columns=("a",))
+    rows = pa.table({"a": pa.array([None, "", *(f"{index:06400}" for index in range(2000))]).dictionary_encode()})
+    sketches = [sketch_keys(extract_keys(Batch(schema, rows.slice(start, 500)))[0]) for start in range(0, 2000, 250)]
+    assert estimate_key_counts(sketches) == pytest.approx([2000 * 6400 / 128], rel=0.2)

@@ -1,7 +1,7 @@
 """Estimates the keys of a table, and chooses the group columns that its models omit when there are too many.
 
 A key sketch has one HyperLogLog (Flajolet et al., 2007) for each group column. Combinations of values are not counted,
-since models omit them when there are too many.
+since models omit them when there are too many. Memory follows the bytes of the keys, so a long text counts as several.
 """
 
 import math
@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.controller.view import Coarsening, TableView
 from draftmark.ingest.hashing import hash_values
@@ -17,6 +18,7 @@ from draftmark.schema import TableSchema
 
 MAX_DEFAULT_KEY_COUNT = 8_000_000
 _HOST_BYTES_PER_KEY = 1500
+_TEXT_BYTES_PER_KEY = 128  # The default limit then allows 1 GB of text, half of what one Arrow array holds.
 _MIN_SKETCHED_KEY_COUNT = 1000  # Smaller models cannot matter, and their sketches would only enlarge the manifest.
 _REGISTER_COUNT = 256  # Indexed by the low byte of a hash. The standard error is 6.5%.
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -27,7 +29,8 @@ def compute_default_key_limit(host_memory_bytes: int) -> int:
 
 
 def sketch_keys(keys: KeySet) -> bytes:
-    if keys.first_combination < _MIN_SKETCHED_KEY_COUNT:
+    size_bytes = sum(values.nbytes for values in keys.dictionaries)
+    if max(keys.first_combination, size_bytes // _TEXT_BYTES_PER_KEY) < _MIN_SKETCHED_KEY_COUNT:
         return b""
     return b"".join(_compute_registers(_hash_dictionary(values)).tobytes() for values in keys.dictionaries)
 
@@ -60,8 +63,12 @@ def choose_coarsening(schema: TableSchema, table: TableView, max_key_count: int)
 
 
 def _hash_dictionary(values: pa.Array) -> np.ndarray:
-    column = values.dictionary_encode() if pa.types.is_string(values.type) else values
-    return _mix_hashes(hash_values(column).view(np.uint64))
+    if not pa.types.is_string(values.type):
+        return _mix_hashes(hash_values(values).view(np.uint64))
+    hashes = _mix_hashes(hash_values(values.dictionary_encode()).view(np.uint64))
+    extra_counts = np.maximum(pc.binary_length(values).fill_null(0).to_numpy() - 1, 0) // _TEXT_BYTES_PER_KEY
+    offsets = np.repeat(extra_counts.cumsum(), extra_counts) - np.arange(extra_counts.sum())
+    return np.append(hashes, _mix_hashes(np.repeat(hashes, extra_counts) + offsets.astype(np.uint64)))
 
 
 def _mix_hashes(hashes: np.ndarray) -> np.ndarray:

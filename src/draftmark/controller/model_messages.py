@@ -95,6 +95,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     avoided_node_ids: frozenset[str] = frozenset()  # They have no memory or CPU time to spare for reports.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
     backlog_s: float = 0.0  # For a new delta, the age of the table's oldest one.
+    key_count: int = 0  # Estimated from the models that the window replaces.
 
     @property
     def row_count(self) -> int:

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field, replace
 import msgspec
 
 from draftmark.controller.job_retries import JobRetries
+from draftmark.controller.key_limit import estimate_key_counts
 from draftmark.controller.model_budget import ModelBudget
 from draftmark.controller.model_messages import CANCEL_JOB, MAX_SPREAD_HOST_COUNT, BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import build_remote_model
@@ -196,6 +197,7 @@ class Trainer:
                     each.node_id for each in self._list_jobs() if is_trained and each.job.kind > JobKind.FIRST_LEVEL
                 ),
                 job_id=job_id if is_trained else "",
+                key_count=int(sum(estimate_key_counts(model.key_sketch for model in job.inputs))),
             )
             task = asyncio.create_task(self._run_job(job, request, node_id))
             self._tables[schema.table_id].jobs.append(_RunningJob(job, node_id, request.job_id, task))

@@ -141,6 +141,6 @@ class Gateway(Protocol):
         """Bring the gauges in the Prometheus registry up to date."""
         ...
 
-    def check_readiness(self) -> dict[str, Any]:
+    def check_readiness(self, lists_nodes: bool) -> dict[str, Any]:
         """Return the body of GET /ready, or raise UNAVAILABLE with the reason."""
         ...

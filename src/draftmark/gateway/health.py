@@ -51,12 +51,12 @@ class HealthMonitor:
             self._failed_sample_count = self._failed_sample_count + 1 if has_failed else 0
             await asyncio.sleep(_SAMPLE_INTERVAL_S)
 
-    def find_unready_reason(self) -> str | None:
+    def find_unready_reason(self, lists_nodes: bool) -> str | None:
         if alarms := self.members.health.alarms:
             return f"etcd has raised the alarm {', '.join(alarms)}, so the watermark cannot advance"
         if self._failed_sample_count >= _ISOLATED_SAMPLE_COUNT:
             node_ids = sorted(node_id for node_id, report in self._sample.reports.items() if report is None)
-            return f"the gateway cannot reach most nodes, including {', '.join(node_ids)}"
+            return "the gateway cannot reach most nodes" + f", including {', '.join(node_ids)}" * lists_nodes
         return None
 
     def list_impaired_nodes(self) -> list[dict[str, str]]:

@@ -341,16 +341,16 @@ class GatewayService:
     def measure_model_bytes(self) -> int:
         return self._view_cache.latest_view.measure_loaded_bytes()
 
-    def check_readiness(self) -> dict[str, Any]:
-        if reason := self._find_unready_reason():
+    def check_readiness(self, lists_nodes: bool) -> dict[str, Any]:
+        if reason := self._find_unready_reason(lists_nodes):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, reason)
-        nodes = self._health.list_impaired_nodes()
+        nodes = self._health.list_impaired_nodes() if lists_nodes else []
         return {"ready": True, "impaired_nodes": nodes} if nodes else {"ready": True}
 
-    def _find_unready_reason(self) -> str | None:
+    def _find_unready_reason(self, lists_nodes: bool = True) -> str | None:
         if not self._catalog.has_lease():
             return "the gateway cannot reach a majority of the coordinator"
-        return self._health.find_unready_reason()
+        return self._health.find_unready_reason(lists_nodes)
 
     def _describe_table(self, view: ServedView, schema: TableSchema) -> dict[str, Any]:
         statistics = view.get_table_statistics(schema)

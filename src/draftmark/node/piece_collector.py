@@ -46,6 +46,7 @@ _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
 _MIN_LARGE_WINDOW_BYTES = 50_000_000
+_WINDOW_BYTES_PER_KEY = 32  # Keys are never dropped to fit `max_bytes`.
 
 
 def _is_replica_failure(error: DraftmarkError) -> bool:
@@ -211,7 +212,9 @@ class PieceCollector:
     async def _train_piece(self, group: Group, training_round: _Round) -> None:
         (message, handle_result, retains_report, is_summary), queue = training_round, self._request.queue
 
-        is_large = self._is_large and queue is not TrainingQueue.URGENT  # Deltas must not wait for a long job.
+        base = None if is_summary else self._request.base  # An extension reports on the whole window.
+        max_bytes = max(self._request.max_bytes or 0, base.max_bytes if base else 0)
+        is_large = max_bytes + _WINDOW_BYTES_PER_KEY * self._request.key_count >= _MIN_LARGE_WINDOW_BYTES
         # A first-level summary overtakes the previous job's report, so that its plan is ready when that report ends.
         is_small = self._request.is_small_job or (is_summary and queue is TrainingQueue.URGENT)
 

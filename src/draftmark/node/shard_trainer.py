@@ -52,7 +52,7 @@ TRAINING_NICENESS = 10
 # Background scans have niceness 5, and must not starve the jobs that keep the number of models low.
 _SMALL_HOST_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 3, TrainingQueue.BULK: 4}
 _CORES_PER_SLOT = 3
-_MEMORY_BYTES_PER_LARGE_SLOT = 4 << 30  # A report on the largest window takes half of it.
+_MEMORY_BYTES_PER_LARGE_SLOT = 4 << 30  # For a first-level report and summary beside one other report.
 _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
 _DELTA_THREAD_COUNT = 3
@@ -170,9 +170,12 @@ class ShardTrainer:
                     self._executors[request.queue], _model_rows, train, pipe
                 )
 
+            slot_name = request.queue + "-small" * request.is_small
+            # First-level tasks have memory slots of their own, since deltas would accumulate behind a long job.
+            memory_slot_name = f"memory-{slot_name}" if request.queue is TrainingQueue.URGENT else "memory"
             async with (
-                self._hold_slot(request.queue + "-small" * request.is_small, self._slot_count),
-                self._hold_slot("memory", self._large_slot_count) if request.is_large else nullcontext(),
+                self._hold_slot(slot_name, self._slot_count),
+                self._hold_slot(memory_slot_name, self._large_slot_count) if request.is_large else nullcontext(),
                 self._small_job_lock.hold_lock() if request.is_small else nullcontext(),
             ):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])

@@ -18,6 +18,12 @@ from draftmark.storage.segment_reader import SegmentReader
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows
 
 _CHUNK_ROW_COUNT = 250_000
+_MAX_CHUNK_VALUE_COUNT = 8 << 20
+
+
+def limit_chunk_rows(row_count: int, column_count: int) -> int:
+    """Return at most `row_count`. A decoded value takes up to 8 bytes, even a NULL that takes none in its file."""
+    return min(row_count, _MAX_CHUNK_VALUE_COUNT // max(column_count, 1))
 
 
 class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -73,7 +79,8 @@ class Segment:
         candidate_count = reader.select_rows(predicate, after_tick, through_tick)
         add_read_rows(min(candidate_count, self.count_rows(after_tick, through_tick)))
         read_names = add_tombstone_columns(column_names, tombstones)
-        for rows, ticks in reader.read_chunks(read_names, bool(tombstones), _CHUNK_ROW_COUNT):
+        max_row_count = limit_chunk_rows(_CHUNK_ROW_COUNT, len(read_names))
+        for rows, ticks in reader.read_chunks(read_names, bool(tombstones), max_row_count):
             if tombstones:
                 rows = filter_table(rows.select(column_names), find_live_rows(tombstones, rows, ticks))
             if rows.num_rows:

@@ -44,7 +44,7 @@ from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
-from draftmark.storage.segments import Segment
+from draftmark.storage.segments import Segment, limit_chunk_rows
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 
@@ -438,7 +438,7 @@ def _read_blocks(
     predicate: Predicate,
     tombstones: Sequence[AddTombstone],
 ) -> Iterator[pa.Table]:
-    for run in split_blocks(blocks, MAX_CHUNK_ROW_COUNT, MAX_CHUNK_BYTES):
+    for run in split_blocks(blocks, limit_chunk_rows(MAX_CHUNK_ROW_COUNT, len(column_names)), MAX_CHUNK_BYTES):
         is_match = np.ones(sum(block.row_count for block in run), np.bool_)
         for conjunct in order_conjuncts(predicate):
             check_budget()

@@ -121,31 +121,32 @@ class BlockLayout:
             Geometry(self._grid, encoding.bin_parents, family.slot_starts, split_nodes) for family in plan.families
         ]
 
-    def allocate_block(self, block_id: BlockId) -> Block:
-        return allocate_slice(self._plan, BlockSlice(block_id, 0, _count_keys(self._plan, block_id), 0))
-
-    def allocate_blocks(self, family_index: int | None = None) -> Iterator[tuple[BlockId, Block]]:
-        """Yield the zeroed blocks of one family, or of all."""
+    def allocate_blocks(self) -> Iterator[tuple[BlockId, Block]]:
         for block_id in list_block_ids(self._plan):
-            if family_index in (None, block_id[0]):
-                yield block_id, self.allocate_block(block_id)
+            yield block_id, allocate_slice(self._plan, BlockSlice(block_id, 0, _count_keys(self._plan, block_id), 0))
 
-    def sum_blocks(self, buffer: RowBuffer) -> Iterator[tuple[BlockId, Block]]:
-        """Yield every block with the sums of the rows in `buffer`, whose `bins` it overwrites."""
-        structure, rows, row_count = self._plan.structure, buffer.records, buffer.row_count
-        bins = buffer.bins[:row_count]
+    def sum_slices(self, buffer: RowBuffer) -> Iterator[tuple[BlockSlice, Block]]:
+        """Yield every slice with the sums of the rows in `buffer`, whose `bins` it overwrites.
+
+        One tier can be most of the model, and its float64 sums take four times the stored bytes.
+        """
+        plan, structure, rows, row_count = self._plan, self._plan.structure, buffer.records, buffer.row_count
+        bins, slices = buffer.bins[:row_count], defaultdict(list)
+        for block_slice in list_slices(plan):
+            slices[block_slice.block_id[0]].append(block_slice)
         coarsen_bins(structure.layout, self._grid.parents[structure.component_time_level], bins)
-        for (_, index), block in self.allocate_blocks(DENSITY_FAMILY):
+        for index, block_slice in enumerate(slices[DENSITY_FAMILY]):
+            block = allocate_slice(plan, block_slice)
             components = np.cumsum(structure.trees[index].children == 0, dtype=np.int32) - 1
             gather_values(components, buffer.leaves[index, :row_count], labels := np.empty(row_count, np.int32))
             add_density_rows(structure.layout, bins, *sort_rows(labels, components[-1] + 1), block)
-            yield (DENSITY_FAMILY, index), block
-        for family_index, (family, geometry) in enumerate(zip(self._plan.families, self._geometries, strict=True)):
+            yield block_slice, block
+        for family_index, (family, geometry) in enumerate(zip(plan.families, self._geometries, strict=True)):
             order, starts = sort_rows(buffer.keys[family_index, :row_count], family.host_key_count + 1)
-            for (_, index), block in self.allocate_blocks(family_index):
-                assert isinstance(block, TierSums)
-                add_tier_rows(family.tiers[index], geometry, rows, order, starts, block)
-                yield (family_index, index), block
+            for block_slice in slices[family_index]:
+                sums = allocate_tier_sums(tier := _slice_tier(plan, block_slice), len(structure.trees))
+                add_tier_rows(tier, geometry, rows, order, starts, sums)
+                yield block_slice, sums
 
     def exchange_slice(self, coder: Coder, block_slice: BlockSlice, block: Block) -> None:
         """Encode or decode in place `block`, the sums of `block_slice`. The sender's then equal the receiver's."""

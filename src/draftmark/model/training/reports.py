@@ -1,7 +1,6 @@
 """The second message of a host: every additive parameter of its rows."""
 
 import functools
-import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -16,7 +15,6 @@ from draftmark.model.format.model import count_bytes
 from draftmark.model.format.rollups import Rollups
 from draftmark.model.training.blocks import (
     Block,
-    BlockId,
     BlockLayout,
     BlockSlice,
     BlockTotals,
@@ -123,8 +121,8 @@ class RowSummer:
 
     def add_batch(self, batch: Batch) -> None:
         if self._buffer.is_full:
-            for block_id, block in self._sum_pending_rows():
-                self._totals.add_block(block_id, block)
+            for block_slice, block in self._sum_pending_rows():
+                self._totals.add_slice(block_slice, block)
             self._buffer.row_count = 0
         parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(max_text_count=0), batch.row_count)]
         self.column_summaries = merge_summaries(self._schema, parts)
@@ -141,14 +139,15 @@ class RowSummer:
         totals = self._key_totals.T[: self._plan.structure.encoding.weight_count]
         return np.split(totals, self._family_starts[1:-1], axis=1)
 
-    def finish_blocks(self) -> Iterator[tuple[BlockId, Block]]:
-        for block_id, block in self._sum_pending_rows():
-            if earlier := self._totals.blocks.pop(block_id, None):
-                add_to_block(block, earlier)
-            yield block_id, block
+    def finish_slices(self) -> Iterator[tuple[BlockSlice, Block]]:
+        for block_slice, block in self._sum_pending_rows():
+            if earlier := self._totals.blocks.get(block_slice.block_id):
+                add_to_block(block, block_slice.select_sums(earlier))
+            yield block_slice, block
+        self._totals.blocks.clear()
 
-    def _sum_pending_rows(self) -> Iterator[tuple[BlockId, Block]]:
-        return BlockLayout(self._plan, self.statistics[-1].counts).sum_blocks(self._buffer)
+    def _sum_pending_rows(self) -> Iterator[tuple[BlockSlice, Block]]:
+        return BlockLayout(self._plan, self.statistics[-1].counts).sum_slices(self._buffer)
 
 
 def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int) -> Report:
@@ -162,7 +161,7 @@ def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], see
         summer.column_summaries,
         summer.statistics,
         summer.get_exact_totals(),
-        list(encode_blocks(plan, summer.statistics[-1].counts, summer.finish_blocks(), seed)),
+        list(encode_slices(plan, summer.statistics[-1].counts, summer.finish_slices(), seed)),
         build_delta(schema, outliers, 1.0, 0) if outliers else b"",
         rollups=rollup_builder.build_rollups(),
     )
@@ -192,7 +191,7 @@ def combine_reports(schema: TableSchema, plan: Plan, reports: Sequence[Report], 
     for report in reports[1:]:
         for block_slice, block in _decode_slices(plan, report, slices):
             add_to_block(blocks[block_slice], block)
-    coded_blocks = list(_encode_slices(_refine_rounding(plan), time_counts, blocks.items(), seed))
+    coded_blocks = list(encode_slices(_refine_rounding(plan), time_counts, blocks.items(), seed))
     if partition:
         return Report(
             seed, [], _create_time_statistics(time_counts), [], coded_blocks, b"", partition, is_combined=True
@@ -212,18 +211,10 @@ def _create_coders(mode: int, seed: int) -> Callable[[int], Coder]:
     return functools.lru_cache(1)(lambda partition: create_coder(mode, seed + (partition << 64)))
 
 
-def encode_blocks(
-    plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockId, Block]], seed: int
-) -> Iterator[np.ndarray]:
-    """Yield the bytes of each slice of `blocks`, and round its sums in place to what the merger will decode."""
-    slices = {key: list(group) for key, group in itertools.groupby(list_slices(plan), lambda each: each.block_id)}
-    sliced_blocks = ((each, each.select_sums(block)) for block_id, block in blocks for each in slices[block_id])
-    return _encode_slices(plan, time_counts, sliced_blocks, seed)
-
-
-def _encode_slices(
+def encode_slices(
     plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockSlice, Block]], seed: int
 ) -> Iterator[np.ndarray]:
+    """Yield the bytes of each of `blocks`, and round its sums in place to what the merger will decode."""
     layout, get_coder = BlockLayout(plan, time_counts), _create_coders(ENCODE, seed)
     for block_slice, block in blocks:
         # No value's code is as long as two float64. Only the written pages of the buffer take memory.

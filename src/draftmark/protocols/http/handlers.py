@@ -140,7 +140,8 @@ class Handlers:
         return web.Response(body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def get_readiness(self, request: web.Request) -> web.Response:
-        return create_json_response(self._gateway.check_readiness())
+        lists_nodes = USER_KEY in request and request[USER_KEY].role != "restricted"
+        return create_json_response(self._gateway.check_readiness(lists_nodes))
 
 
 async def _insert_or_complete(

@@ -127,6 +127,9 @@ class HttpServer:
                     response.force_close()
                     return response
                 request[USER_KEY] = user
+            elif request.path == "/ready":
+                with suppress(DraftmarkError):  # The token is optional.
+                    request[USER_KEY] = await self._authenticate_request(request)
             return await handler(request)
         except DraftmarkError as error:
             return _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
