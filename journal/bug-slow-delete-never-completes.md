@@ -12,7 +12,6 @@ not be cancelled.
 evaluates the condition once per segment instead of twice.
 
 **Cost.** None measured. That `DELETE` completes in 244 s on a busy machine. Until the purge, every scan evaluates its
-condition too, so an exact count and a second `DELETE` each passed their 60 s. The purge of one such segment delays its
-shard's checkpoint for as long.
+condition too, so an exact count and a second `DELETE` each passed their 60 s.
 
 **Test.** `test_deletion_completes_however_long_a_shard_counts` in `tests/views/test_table_failures.py`.

@@ -1,6 +1,7 @@
 import asyncio
 import random
 import shutil
+from types import SimpleNamespace
 
 import pyarrow.compute as pc
 import pytest
@@ -224,3 +225,26 @@ def test_finish_of_truncated_pieces_is_ignored_if_the_home_shard_closed_the_tick
     for each in (command, retry, *finishes):
         home.apply_command(each, lambda *_: None)
     assert home.apply_command(retry, lambda *_: None)[0] == BatchFinished(command.digest, 101, 101)
+
+
+def test_purge_with_a_slow_condition_continues_in_later_checkpoints(tmp_path, monkeypatch):
+    def evaluate_slowly(tombstones, rows, ticks):
+        row_counts.append(len(rows))
+        return find_live_rows(tombstones, rows, ticks)
+
+    store, schema, row_counts = open_store(tmp_path), replace(SCHEMA, deletion_count=2), []
+    find_live_rows, clock = purging.find_live_rows, SimpleNamespace(monotonic=lambda: sum(row_counts) / 2000)
+    monkeypatch.setattr(purging, "find_live_rows", evaluate_slowly)
+    for module in (purging, checkpoints):
+        monkeypatch.setattr(module, "time", clock)
+    write_segment(store, rows := generate_rows(0, 20_000))
+    for number in (1, 2):  # The second deletion arrives during the purge of the first.
+        condition = TextCondition("lane", "in", (f"lane-{number}",))
+        apply_command(store, AddTombstone(replace(SCHEMA, deletion_count=number), 0, store.closed_tick, condition))
+        apply_command(store, PurgeRows(SCHEMA.table_id, number))
+        for _ in range(1 if number == 1 else 10):
+            start_s = clock.monotonic()
+            asyncio.run(store.checkpoint())
+            assert clock.monotonic() - start_s < 2 * checkpoints.MAX_PURGE_DURATION_S
+    assert not store.is_purging
+    assert read_all_rows(store, schema) == normalize_rows([rows]).filter(~pc.field("lane").isin(["lane-1", "lane-2"]))

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +17,12 @@ from draftmark.storage.segments import Segment
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 from draftmark.table_sizes import compact_dictionary
 
+_MIN_CHUNK_ROW_COUNT = 64
+_MAX_CHUNK_ROW_COUNT = 16_384
+_MIN_CHUNK_DURATION_S = 0.1  # After a quicker chunk, the next one is twice as large.
+# The number of the last tombstone, and which of the segment's first rows are live.
+_UNFINISHED_MASKS: WeakKeyDictionary[Segment, tuple[int, np.ndarray]] = WeakKeyDictionary()
+
 
 def purge_segments(
     directory: Path,
@@ -24,7 +31,7 @@ def purge_segments(
     tombstones: Sequence[AddTombstone],
     deadline_s: float,
 ) -> Iterator[Segment]:
-    """Yield the segments that keep rows. Those that are reached after `deadline_s` stay as they are."""
+    """Yield the segments that keep rows. Those that are not evaluated by `deadline_s` stay as they are."""
     schema = widen_schema(schema, tombstones)
     for segment in segments:
         selected = segment.select_tombstones(tombstones)
@@ -35,9 +42,35 @@ def purge_segments(
             continue
         ticks, names = segment.read_ticks(schema), add_tombstone_columns([], selected)
         rows = create_table([segment.read_column(schema, name) for name in names], names, len(ticks))
-        if (is_live := find_live_rows(selected, rows, ticks)).any():
+        is_live = _extend_live_mask(segment, selected, rows, ticks, deadline_s)
+        if len(is_live) < len(ticks):
+            yield segment
+        elif is_live.any():
             purged = segment if is_live.all() else _rewrite_segment(directory, schema, segment, ticks, is_live)
             yield Segment(purged.file, replace(purged.info, deletion_count=selected[-1].number))
+
+
+def _extend_live_mask(
+    segment: Segment, tombstones: Sequence[AddTombstone], rows: pa.Table, ticks: np.ndarray, deadline_s: float
+) -> np.ndarray:
+    """Continue the evaluation of earlier checkpoints until `deadline_s`, as a condition can take any time per row."""
+    number, is_live = _UNFINISHED_MASKS.pop(segment, (0, np.ones(0, np.bool_)))
+    masks = [is_live if number == tombstones[-1].number else is_live[:0]]
+    start, row_count = len(masks[0]), _MIN_CHUNK_ROW_COUNT
+    deadline_s = max(deadline_s, time.monotonic() + _MIN_CHUNK_DURATION_S)  # Reading `rows` may have taken that long.
+    while start < len(ticks) and (start_s := time.monotonic()) <= deadline_s:
+        columns = [compact_dictionary(column.combine_chunks()) for column in rows.slice(start, row_count).columns]
+        chunk_ticks = ticks[start : start + row_count]
+        masks.append(
+            find_live_rows(tombstones, create_table(columns, rows.column_names, len(chunk_ticks)), chunk_ticks)
+        )
+        start += row_count
+        if time.monotonic() - start_s < _MIN_CHUNK_DURATION_S:
+            row_count = min(2 * row_count, _MAX_CHUNK_ROW_COUNT)
+    is_live = np.concatenate(masks)
+    if start < len(ticks):
+        _UNFINISHED_MASKS[segment] = (tombstones[-1].number, is_live)
+    return is_live
 
 
 def _rewrite_segment(
