@@ -158,10 +158,10 @@ class TableSchema(msgspec.Struct, frozen=True):
         )
 
     def list_retry_schemas(self) -> list["TableSchema"]:
-        """Return this schema with its dropped columns, also as it was before the name of one was last used again."""
+        """Return this schema with its dropped columns, also as it was before each time that a name was used again."""
         first_indices = {each.public_name: index for index, each in reversed(list(enumerate(self.columns)))}
         reuse_indices = [index for index, each in enumerate(self.columns) if index > first_indices[each.public_name]]
-        schemas = (self._restore_dropped_columns(count) for count in (len(self.columns), *reuse_indices[-1:]))
+        schemas = (self._restore_dropped_columns(count) for count in (len(self.columns), *reversed(reuse_indices)))
         return [schema for schema in schemas if schema != self]
 
     def _restore_dropped_columns(self, column_count: int) -> "TableSchema":

@@ -73,6 +73,15 @@ async def test_call_replica_hedges_and_then_avoids_the_slow_replica(cluster, mon
 
 
 @with_cluster
+async def test_call_replica_is_retryable_unless_every_replica_is_damaged(cluster, monkeypatch):
+    damaged = fail_with(ErrorCode.CORRUPT_DATA)
+    await mock_replicas(cluster, monkeypatch, a=fail_with(ErrorCode.UNAVAILABLE), b=damaged, c=damaged)
+    with pytest.raises(DraftmarkError) as failure:
+        await cluster.client.call_replica(0, GET_NAME, Empty(), 60)
+    assert failure.value.code == ErrorCode.UNAVAILABLE
+
+
+@with_cluster
 async def test_call_replica_reports_a_timeout_or_a_bad_request(cluster, monkeypatch):
     await mock_replicas(cluster, monkeypatch, a=hang, b=fail_with(ErrorCode.INVALID_REQUEST))
     for expected_code in (ErrorCode.TIMEOUT, ErrorCode.INVALID_REQUEST):

@@ -23,6 +23,7 @@ MIN_LARGE_ENTRY_BYTES = 1 << 20
 MAX_ENTRY_DURATION_S = 1.5
 _MAX_SMALL_COMMAND_COUNT = 16_384  # Per entry.
 _COMMAND_OVERHEAD_BYTES = 128
+_COLUMN_OVERHEAD_BYTES = 48  # Each command has its schema, which takes up to four times this per column.
 
 
 class _QueuedCommand(NamedTuple):
@@ -111,7 +112,7 @@ class ShardOutbox:
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         deadline_s, size_bytes = (
             time.monotonic() + COMMAND_TIMEOUT_S,
-            command.measure_columns() + _COMMAND_OVERHEAD_BYTES,
+            command.measure_columns() + _COMMAND_OVERHEAD_BYTES + _COLUMN_OVERHEAD_BYTES * len(command.schema.columns),
         )
         self._row_queue.append(_QueuedCommand(command, future, deadline_s, size_bytes, renew_leases))
         return future

@@ -82,7 +82,7 @@ class ShardClient:
         ranked = sorted(self._rank_replicas(shard_id), key=lambda node_id: node_id != preferred_node_id)
         waiting = deque((node_id, 0.0) for node_id in ranked)
         calls: dict[asyncio.Task[ResponseT], str] = {}
-        failed_node_ids = set()
+        failed_node_ids: set[str] = set()
         failure = DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {shard_id} has no replica that answers")
 
         async def call_after(node_id: str, delay_s: float) -> ResponseT:
@@ -106,7 +106,7 @@ class ShardClient:
                     except DraftmarkError as error:
                         if not error.retryable and error.code != ErrorCode.CORRUPT_DATA:
                             raise
-                        failure = error
+                        failure = error if error.retryable or not failed_node_ids else failure
                         self._suspect_node(node_id)
                         failed_node_ids.add(node_id)
                         if error.code == ErrorCode.UNAVAILABLE:
