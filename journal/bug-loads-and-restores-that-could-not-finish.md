@@ -11,4 +11,4 @@
 | `load` blamed the contents of a file whose name is not UTF-8, and stored `city=K%F6ln` with a replacement character | The name was passed as text; `unquote` replaces bytes | The name is passed as bytes, and such a partition value is refused | `test_path_need_not_be_utf_8_except_in_a_partition_value` |
 
 Two leads were no bugs. `backup` and `restore` ignore other files with such names, and refuse such a destination with its cause.
-`capture_state` reads all stream positions in one request, as every gateway does for its metrics: a table has at most 4,096, about 1 MB.
+`capture_state` reads all stream positions in one request, as every gateway does for its metrics: a table has at most 4,096, about 1 MB (computed).
