@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import httpx
 import pytest
+import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.protocols.http import handlers, server
@@ -26,7 +27,7 @@ def run_with_server(open_gateway, token, check, server_context=None, client_cont
                 await check(client)
             await http_server.close()
 
-    asyncio.run(run())
+    uvloop.run(run())
 
 
 def test_ingest_past_the_in_flight_limit_gets_429(cluster, session, open_gateway, monkeypatch):
@@ -253,3 +254,23 @@ def test_malformed_chunk_of_a_running_upload_gets_400(cluster, session, open_gat
 
     run_with_server(open_gateway, cluster.token, check)
     assert session.run_query(f"SELECT COUNT(*) FROM {table}", mode="exact")["rows"][0][0] == 0
+
+
+def test_upload_during_an_orderly_stop_is_not_taken_for_oversized_headers(cluster, session, open_gateway, monkeypatch):
+    data = encode_uploads(session.create_table("x BIGINT"), cluster.token, [20_000])
+    is_reading, read_body = asyncio.Event(), handlers._read_body
+    monkeypatch.setattr(handlers, "_read_body", lambda *arguments: is_reading.set() or read_body(*arguments))
+
+    async def run():
+        async with open_gateway() as gateway:
+            http_server = HttpServer(gateway, gateway.metrics.registry)
+            reader, writer = await asyncio.open_connection("127.0.0.1", await http_server.start("127.0.0.1", 0, None))
+            writer.write(data[:1000])
+            await is_reading.wait()
+            http_server._runner.server.pre_shutdown()  # The first step of `close`.
+            writer.write(data[1000:])
+            await http_server.close()
+            assert b" 413 " not in await reader.read()
+            writer.close()
+
+    asyncio.run(run())

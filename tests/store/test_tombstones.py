@@ -3,6 +3,7 @@ import random
 import shutil
 from types import SimpleNamespace
 
+import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 from msgspec.structs import replace
@@ -248,3 +249,27 @@ def test_purge_with_a_slow_condition_continues_in_later_checkpoints(tmp_path, mo
             assert clock.monotonic() - start_s < 2 * checkpoints.MAX_PURGE_DURATION_S
     assert not store.is_purging
     assert read_all_rows(store, schema) == normalize_rows([rows]).filter(~pc.field("lane").isin(["lane-1", "lane-2"]))
+
+
+def test_purge_decodes_the_columns_of_its_condition_in_chunks(tmp_path, monkeypatch):
+    added_columns = tuple(replace(SCHEMA.columns[-1], name=f"added_{index}") for index in range(250))
+    store, schema = open_store(tmp_path), replace(SCHEMA, columns=SCHEMA.columns + added_columns, deletion_count=1)
+    write_segment(store, rows := generate_rows(0, 100_000))
+    conditions = [RangeCondition(column.name, (), True) for column in added_columns]
+    predicate = And((RangeCondition("row_id", ((None, 70_000),)), *conditions))
+    apply_command(store, AddTombstone(schema, 0, store.closed_tick, predicate))
+    apply_command(store, PurgeRows(SCHEMA.table_id, 1))
+    sizes_bytes, find_live_rows = [pa.total_allocated_bytes()], purging.find_live_rows
+
+    def record_size(tombstones, chunk, ticks):
+        sizes_bytes.append(pa.total_allocated_bytes())
+        return find_live_rows(tombstones, chunk, ticks)
+
+    monkeypatch.setattr(purging, "find_live_rows", record_size)
+    for module in (purging, checkpoints):  # Each checkpoint evaluates only a few chunks.
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: 0.06 * len(sizes_bytes)))
+    monkeypatch.setattr(checkpoints, "MAX_PURGE_DURATION_S", 0.1)
+    while store.is_purging:
+        asyncio.run(store.checkpoint())
+    assert max(sizes_bytes[1:]) - sizes_bytes[0] < 140 << 20
+    assert read_all_rows(store, replace(SCHEMA, deletion_count=1)) == normalize_rows([rows[70_000:]])

@@ -40,44 +40,50 @@ def purge_segments(
         if not selected or time.monotonic() > deadline_s:
             yield segment
             continue
-        ticks, names = segment.read_ticks(schema), add_tombstone_columns([], selected)
-        rows = create_table([segment.read_column(schema, name) for name in names], names, len(ticks))
-        is_live = _extend_live_mask(segment, selected, rows, ticks, deadline_s)
-        if len(is_live) < len(ticks):
+        chunks = segment.read_chunks(schema, add_tombstone_columns([], selected))
+        is_live = _extend_live_mask(segment, selected, chunks, deadline_s)
+        if len(is_live) < segment.row_count:
             yield segment
         elif is_live.any():
-            purged = segment if is_live.all() else _rewrite_segment(directory, schema, segment, ticks, is_live)
+            purged = segment if is_live.all() else _rewrite_segment(directory, schema, segment, is_live)
             yield Segment(purged.file, replace(purged.info, deletion_count=selected[-1].number))
 
 
 def _extend_live_mask(
-    segment: Segment, tombstones: Sequence[AddTombstone], rows: pa.Table, ticks: np.ndarray, deadline_s: float
+    segment: Segment,
+    tombstones: Sequence[AddTombstone],
+    chunks: Iterator[tuple[pa.Table, np.ndarray]],
+    deadline_s: float,
 ) -> np.ndarray:
     """Continue the evaluation of earlier checkpoints until `deadline_s`, as a condition can take any time per row."""
     number, is_live = _UNFINISHED_MASKS.pop(segment, (0, np.ones(0, np.bool_)))
     masks = [is_live if number == tombstones[-1].number else is_live[:0]]
     start, row_count = len(masks[0]), _MIN_CHUNK_ROW_COUNT
+    (rows, ticks), offset = next(chunks), start  # `offset` is that of `start` within `rows`.
+    while offset >= len(ticks):
+        offset -= len(ticks)
+        rows, ticks = next(chunks)
     deadline_s = max(deadline_s, time.monotonic() + _MIN_CHUNK_DURATION_S)  # Reading `rows` may have taken that long.
-    while start < len(ticks) and (start_s := time.monotonic()) <= deadline_s:
-        columns = [compact_dictionary(column.combine_chunks()) for column in rows.slice(start, row_count).columns]
-        chunk_ticks = ticks[start : start + row_count]
+    while start < segment.row_count and (start_s := time.monotonic()) <= deadline_s:
+        if offset == len(ticks):
+            (rows, ticks), offset = next(chunks), 0
+        columns = [compact_dictionary(column.combine_chunks()) for column in rows.slice(offset, row_count).columns]
+        chunk_ticks = ticks[offset : offset + row_count]
         masks.append(
             find_live_rows(tombstones, create_table(columns, rows.column_names, len(chunk_ticks)), chunk_ticks)
         )
-        start += row_count
+        start, offset = start + len(chunk_ticks), offset + len(chunk_ticks)
         if time.monotonic() - start_s < _MIN_CHUNK_DURATION_S:
             row_count = min(2 * row_count, _MAX_CHUNK_ROW_COUNT)
     is_live = np.concatenate(masks)
-    if start < len(ticks):
+    if start < segment.row_count:
         _UNFINISHED_MASKS[segment] = (tombstones[-1].number, is_live)
     return is_live
 
 
-def _rewrite_segment(
-    directory: Path, schema: TableSchema, segment: Segment, ticks: np.ndarray, is_live: np.ndarray
-) -> Segment:
+def _rewrite_segment(directory: Path, schema: TableSchema, segment: Segment, is_live: np.ndarray) -> Segment:
     def read_column(name: str) -> pa.Array:
         return compact_dictionary(segment.read_column(schema, name).filter(is_live))  # Without the deleted texts.
 
     stored_schema = replace(schema, columns=schema.columns[: segment.info.column_count])
-    return write_segment(directory, stored_schema, read_column, ticks[is_live])
+    return write_segment(directory, stored_schema, read_column, segment.read_ticks(schema)[is_live])

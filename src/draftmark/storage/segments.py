@@ -99,6 +99,10 @@ class Segment:
     def is_truncated(self, tombstones: Sequence[AddTombstone]) -> bool:
         return any(each.predicate == And() and each.through_tick >= self.last_tick for each in tombstones)
 
+    def read_chunks(self, schema: TableSchema, names: Sequence[str]) -> Iterator[tuple[pa.Table, np.ndarray]]:
+        """Yield all rows and their ticks, in stored order."""
+        return self._open_reader(schema).read_chunks(names, True, limit_chunk_rows(self.row_count, len(names)))
+
     def read_column(self, schema: TableSchema, name: str) -> pa.Array:
         ((rows, _),) = self._open_reader(schema).read_chunks([name], False, self.row_count)
         return rows[name].chunk(0)

@@ -1,6 +1,7 @@
 """One HTTP connection: bounds what a client can make it hold before its request is authenticated."""
 
 import asyncio
+from collections.abc import Coroutine
 from typing import Any, NamedTuple, cast
 
 from aiohttp import EMPTY_PAYLOAD, StreamReader, web
@@ -71,6 +72,8 @@ class HttpConnection(web.RequestHandler):
             self._refuse_next_request(self._limits.connection_refusal)
 
     def data_received(self, data: bytes) -> None:
+        if self._close:  # The server is stopping, and aiohttp discards all input.
+            return
         if not data and not self._refusal:
             self._parse_slice(b"")  # aiohttp resumes its parser this way.
         data, offset = self._pipelined_data + data, 0
@@ -110,13 +113,20 @@ class HttpConnection(web.RequestHandler):
                 self._refuse_next_request(self._limits.pipeline_refusal)
         if self._pipeline_reservation:
             self._pause_pipeline()
-            self._loop.call_soon(self._pause_pipeline)  # aiohttp resumes the transport after it resumes its parser.
         elif previous and self.transport and not self._reading_paused:
             self.transport.resume_reading()
 
     def _pause_pipeline(self) -> None:
         if self._pipeline_reservation and not self._open_transport.is_closing():
             self._open_transport.pause_reading()
+
+    def resume_reading(self, resume_parser: bool = True) -> None:
+        super().resume_reading(resume_parser)
+        self._pause_pipeline()
+
+    def _handle_request(self, *arguments: Any, **options: Any) -> Coroutine[Any, Any, tuple[web.StreamResponse, bool]]:
+        self._pause_pipeline()  # aiohttp has just resumed the transport if its queue of requests was full.
+        return super()._handle_request(*arguments, **options)
 
     async def finish_response(self, *arguments: Any, **options: Any) -> tuple[web.StreamResponse, bool]:
         result = await super().finish_response(*arguments, **options)
