@@ -18,6 +18,7 @@ from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable, find_keys
 from draftmark.model.keys import KeySet
 from draftmark.model.point_model import open_point_model
+from draftmark.model.shared_bins import SharedBins, measure_shared_bins
 from draftmark.model.simd.bits import WORD_BITS
 
 _THINNING_STRIDE, _MIN_THINNED_ROW_COUNT = 8, 15_000
@@ -56,6 +57,12 @@ class WindowModel(Model):
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
         self._key_masks: dict[tuple[int, int], np.ndarray] = {}
+        self._shared_bins: dict[str, SharedBins | None] = {}
+
+    def get_shared_bins(self, name: str) -> SharedBins | None:
+        if name not in self._shared_bins:
+            self._shared_bins[name] = measure_shared_bins(self.mixture, name)
+        return self._shared_bins[name]
 
     @cached_property
     def dictionaries(self) -> dict[str, pa.Array]:

@@ -7,6 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.cells.groups import SUM_AGGREGATE
+from draftmark.model.columns import NULL_VALUE
+from draftmark.model.format.model import VALID
 from draftmark.model.query.conjunctions import Restriction
 from draftmark.model.query.delta_plans import DeltaPlan
 from draftmark.model.query.group_ids import IdTable, build_id_table
@@ -16,9 +19,12 @@ from draftmark.model.query.point_kernel import KIND, Pool, add_sample_estimates,
 from draftmark.model.query.point_scan import FIELD_COUNT, SAMPLED, TOTAL
 from draftmark.model.query.point_words import SLOT, describe_slot
 from draftmark.model.query.window_plans import WindowPlan
+from draftmark.model.query.window_samples import describe_bins
 from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.weights import COUNT_WEIGHT, NEGATIVE, NOT_NULL, ONE, POSITIVE, ZERO_WEIGHT
 from draftmark.query_budget import ByteScope, charge_bytes
+
+_TAIL_VARIANCE_MARGIN = 1.5  # The number of sampled rare rows is skewed.
 
 
 class _Kind(NamedTuple):
@@ -176,8 +182,28 @@ class WindowPool(SamplePool):
         self._plan = plan
 
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
+        name = operand.column if self._plan.is_biased and not operand.counts_values else None
+        previous = (groups["sums"][..., VALID].copy(), groups["variances"].copy()) if name else None
         super().add_estimates(table, operand, groups)
+        if name and previous:  # Rare values have unusual sums, and a group's sampled rows may include none of them.
+            counts, variances = groups["sums"][..., VALID] - previous[0], groups["variances"] - previous[1]
+            shortfalls = (counts[..., None] * self._measure_row_variance(name, operand.unit) - variances).clip(0)
+            for field in ("variances", "independent_variances"):
+                groups[field][..., SUM_AGGREGATE:] += shortfalls[..., SUM_AGGREGATE:]
         self._plan.sample.add_bin_biases(table, operand, groups, bool(self._plan.unresolved_columns))
+
+    def _measure_row_variance(self, name: str, unit: float) -> float:
+        """Return the sampling variance of a sum per row, from the exact bins that pass the column's own filter."""
+        mixture = self._plan.model.mixture
+        if (column := mixture.structure.encoding.column_indices.get(name)) is None:
+            return 0.0
+        means, _, _, deviations = describe_bins(self._plan.model, name)
+        counts = mixture.fine_bins[column].counts * self._plan.filters.pass_shares.get(column, 1)
+        if not len(bins := np.flatnonzero(counts * (means != NULL_VALUE))):
+            return 0.0
+        offsets = means[bins] / unit - np.average(means[bins] / unit, weights=counts[bins])
+        variance = np.average(offsets**2 + (deviations[bins] / unit) ** 2, weights=counts[bins])
+        return float(_TAIL_VARIANCE_MARGIN * variance * (1 / mixture.sample.rate - 1))
 
     def _compute_sums(self, operands: Sequence[Operand], needs_points: bool) -> _Sums:
         plan, operand, slots = self._plan, operands[0], count()

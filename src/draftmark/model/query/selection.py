@@ -22,10 +22,22 @@ class Selection(NamedTuple):
     keys: np.ndarray  # Ascending.
     ids: np.ndarray  # [key]: without the digits of the columns that the keys do not determine.
     part_count: int  # The combinations of those columns' values.
+    is_biased: bool = False  # The bins of one of those columns misstate the sums of its accepted values.
 
 
 def select_family(restriction: Restriction[WindowModel]) -> Selection:
-    """Few and small keys give the narrowest intervals, as do those that resolve more columns."""
+    """Prefer a family whose keys resolve each column that its bins would misstate."""
+    selections, model = _list_selections(restriction), restriction.model
+    for selection in selections:
+        names = restriction.codes.keys() - model.key_tables[selection.family].attributes.keys()
+        pairs = ((model.get_shared_bins(name), restriction.codes[name]) for name in names)
+        if not any(bins and bins.hides_difference(codes) for bins, codes in pairs):
+            return selection
+    return selections[0]._replace(is_biased=True)
+
+
+def _list_selections(restriction: Restriction[WindowModel]) -> list[Selection]:
+    """Return the narrowest first. Few and small keys give narrow intervals, as do those that resolve more columns."""
     names, tables = restriction.codes.keys() | restriction.positions.keys(), restriction.model.key_tables
     candidates = []
     for family, table in enumerate(tables if names else tables[:1]):
@@ -43,13 +55,13 @@ def select_family(restriction: Restriction[WindowModel]) -> Selection:
             table = tables[family]
             keys, ids = restriction.select_keys(table)
             if len(candidates) == 1:
-                return Selection(family, keys, ids, part_count)
+                return [Selection(family, keys, ids, part_count)]
             cost = table.root_sum if len(keys) == len(table.row_counts) else np.sqrt(table.row_counts.take(keys)).sum()
             cost *= (_ENUMERATION_COST * part_count if part_count > 1 else 1) / _RESOLVED_COLUMN_GAIN**resolved_count
             if not restriction.ranges and resolved_count == len(names) and len(table.key_codes) == 1:
                 cost *= _TOTALS_COST if restriction.covers_time or _spans_many_buckets(restriction, family, keys) else 1
             options.append((cost, Selection(family, keys, ids, part_count)))
-    return min(options, key=lambda option: option[0])[1]
+    return [selection for _, selection in sorted(options, key=lambda option: option[0])]
 
 
 def _spans_many_buckets(restriction: Restriction[WindowModel], family: int, keys: np.ndarray) -> bool:

@@ -45,7 +45,7 @@ class WindowPlan:
     def __init__(self, restriction: Restriction[WindowModel]) -> None:
         self.restriction, self.model = restriction, restriction.model
         self._encoding, self._unthinned_mixture = self.model.mixture.structure.encoding, self.model.packed_mixture
-        self.family_index, self.keys, self.key_ids, self.part_count = select_family(restriction)
+        self.family_index, self.keys, self.key_ids, self.part_count, self.is_biased = select_family(restriction)
         self.family = self.model.mixture.families[self.family_index]
         self.key_table = self.model.key_tables[self.family_index]
         names = restriction.codes.keys() | restriction.ranges.keys() | restriction.positions.keys()
@@ -61,8 +61,8 @@ class WindowPlan:
 
     @property
     def needs_sample(self) -> bool:
-        """Whether the conjunction selects scattered values or times, for which the grids' bins are too coarse."""
-        return bool(self._scattered_columns) or self._has_scattered_times()
+        """Whether the conjunction selects scattered or unusual values or times, for which the bins are too coarse."""
+        return self.is_biased or bool(self._scattered_columns) or self._has_scattered_times()
 
     def _has_scattered_times(self) -> bool:
         """Return whether periodic times cut so many buckets of even the largest key that the sample is more precise."""

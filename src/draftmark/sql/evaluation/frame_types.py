@@ -97,8 +97,12 @@ def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") 
 def _convert_to_decimals(arrays: list[pa.Array], scale: int) -> list[pa.Array]:
     """Convert to the narrower decimal type that holds every value. An infinite bound becomes NULL."""
     arrays = [_remove_infinities(values) if pa.types.is_floating(values.type) else values for values in arrays]
+    # Arrow's cast does not detect every overflow when it raises the scale of a decimal.
+    rescaled = [values for values in arrays if pa.types.is_decimal(values.type) and values.type.scale < scale]
+    extremes = [value for values in rescaled for value in pc.min_max(values).as_py().values() if value]
+    digit_count = scale + max([0, *(value.adjusted() + 1 for value in extremes)])
     for data_type in (pa.decimal128(_DECIMAL128_PRECISION, scale), pa.decimal256(_DECIMAL256_PRECISION, scale)):
-        if scale > data_type.precision:  # Arrow cannot format the values of such a type.
+        if digit_count > data_type.precision:
             continue
         with suppress(pa.ArrowInvalid):
             return [values.cast(data_type) for values in arrays]
