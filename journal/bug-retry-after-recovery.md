@@ -18,7 +18,8 @@ stored in both cases, so that the stream continues.
 **Rejected.** One second record can be lost with the first. Keeping the keys in the home records' archives would multiply the files
 that every insert reads. Completing the batch needs its lost routing.
 
-**Cost.** 19 bytes per piece in the log. 56 bytes on disk per keyed batch, shard with its rows and replica: for 25 hours, or without
+**Cost.** About 20 bytes per piece in the log. Encoding, applying and packing one takes 3.6 to 4.6 µs with a key and 3.0 to 3.4 without.
+56 bytes on disk per keyed batch, shard with its rows and replica: for 25 hours, or without
 limit for `permanent:` keys other than those of streams. After a recovery, a batch whose home is that shard takes one more round
 and needs every shard: for 25 hours, or from then on if its key is permanent. The first refusal also hits batches of that time
 that had no row on the shard.

@@ -58,7 +58,8 @@ async def _find_unreachable_sources(
     silent_ids = sorted(context.topology.nodes.keys() & set(list_sources(record)) - copies.keys())
     flags = await gather_or_cancel(probe_registered_process(context, node_id) for node_id in silent_ids)
     if running_ids := [node_id for node_id, is_running in zip(silent_ids, flags, strict=True) if is_running]:
-        return f"nodes {running_ids} are running, but do not answer this command; check --secret-file and the network"
+        advice = "run it again if they are starting, or check --secret-file and the network"
+        return f"nodes {running_ids} are running, but do not answer this command; {advice}"
     return None
 
 
