@@ -36,6 +36,8 @@ MIXTURE_TERMS = (
     "tree_misfit",
     "key_misfit",
     "interaction",
+    "key_interaction",
+    "extreme_odds",
     "joint_drift",
     "mixture_drift",
     "disagreement",
@@ -225,7 +227,7 @@ def cause_moved_rows(table):
     return table.format_queries("TRUE", None, 0.01)
 
 
-@register_scenario(*SAMPLE_TERMS)
+@register_scenario(*SAMPLE_TERMS, "concentration")
 def cause_key_dependence(table):
     table.accounts = (1000 * table.noise).astype(np.int64)
     table.x = (table.x + table.draw_effects(table.accounts)) / 2
@@ -358,7 +360,7 @@ def cause_key_excess(table):
     return [format_query("value", format_hours(7, 1), "account < 150", key="account")]
 
 
-@register_scenario(*SAMPLE_TERMS)
+@register_scenario(*SAMPLE_TERMS, "concentration")
 def cause_rare_burst(table):
     table.accounts = (1000 * table.noise).astype(np.int64)
     table.x = 1.0 * (table.x < 0.01 + 0.6 * (table.hours // 4 == table.accounts // 10))
@@ -438,3 +440,58 @@ def cause_tree_misfit(table):
     table.y = np.where(table.noise < 0.6, table.x // 2 * 2 + table.y % 2, table.y)
     table.y, table.budget_bytes = np.where(table.noise < 0.02, table.x, table.y), 1000  # Each tree has one component.
     return [format_query("value", f"x IN {x} AND y IN {y}") for x in ((0, 3), (1, 2)) for y in ((0, 3), (1, 2))]
+
+
+def add_distracting_columns(table):
+    """The trees spend their splits on these columns, which depend on each other strongly."""
+    phases = table.random.random(ROW_COUNT)
+    table.other_columns |= {f"z{index}": np.sin(5 * index * phases) for index in range(1, 7)}
+
+
+@register_scenario("trend", "arrival_variation")
+def cause_periodic_arrivals(table):
+    is_moved = (table.hours >= 22) & (table.noise < 0.5)
+    table.accounts = np.where(is_moved, table.random.integers(0, 4, ROW_COUNT), table.accounts)
+    table.accounts = np.where(table.y < 0.8, 20, table.accounts)
+    table.x = table.y = np.zeros(ROW_COUNT)
+    table.hours = table.hours + 24 * table.random.integers(0, 20, ROW_COUNT)
+    conditions = (" OR ".join(format_hours(24 * day + hour, 1) for day in range(20)) for hour in (22, 23))
+    return [format_query("value", f"({condition})", key="account") for condition in conditions]
+
+
+@register_scenario("evidence", "key_dependence", "large_row")
+def cause_excess_attribution(table):
+    table.accounts, table.x = (3000 * table.noise).astype(np.int64), table.x.round()
+    table.values *= np.where(table.accounts % 12, 1, 3) * np.where(table.x, 10, 1)
+    return table.format_queries("x = 0", query_count=1)
+
+
+@register_scenario()
+def cause_concentration(table):
+    table.accounts = (10_000 * table.noise).astype(np.int64)
+    table.x = table.draw_effects(table.accounts)
+    return table.format_queries("x < {0} / 100")
+
+
+@register_scenario()
+def cause_key_interaction(table):
+    table.x = table.x < 0.5
+    table.y = table.y < 0.5 + 0.05 * np.isin(table.accounts, (7, 8)) * (2 * table.x - 1)
+    add_distracting_columns(table)
+    table.encode_filters()
+    return [format_query("value", f"x = '{x}' AND y = '{y}'", key="account") for x, y in np.ndindex(2, 2)]
+
+
+@register_scenario()
+def cause_extreme_odds(table):
+    table.y = table.x
+    return table.format_queries("x > {0} AND y < {0} + 0.012", None)
+
+
+@register_scenario()
+def cause_unexpected_rows(table):
+    table.accounts, table.budget_bytes = table.accounts // 4, 300_000
+    table.x = (table.x + table.accounts) / 5
+    table.y = np.where(table.noise < 0.003, table.y, table.x)
+    add_distracting_columns(table)
+    return table.format_queries("x > 0.3 + {0} / 10 AND y < 0.2 + {1} / 10")

@@ -155,9 +155,6 @@ def test_sample_does_not_confirm_the_share_of_a_cut_fine_bin():
         assert low <= truth <= high
 
 
-@pytest.mark.xfail(
-    strict=True, reason="no sum shows one key's own interaction of two texts, and its sample is too small"
-)
 def test_interaction_of_a_single_key_is_covered():
     table = ScenarioTable(np.random.default_rng(1))
     table.x = table.x < 0.5

@@ -131,6 +131,13 @@ def test_deviation_allows_for_unsampled_sentinels(state):
             assert_no_miss(table, *(f"SELECT STDDEV({name}) FROM events {each}" for each in ("", "WHERE site <> 1")))
 
 
+def test_deviation_of_groups_that_lie_at_the_edge_of_two_bins():
+    random = np.random.default_rng(1)
+    codes = random.integers(0, 200, ROW_COUNT)
+    table = JoinedTable("settled", {"code": codes, "length": 100 * codes + random.normal(0, 1, ROW_COUNT)})
+    table.assert_coverage("SELECT STDDEV(length), code FROM events GROUP BY 2")
+
+
 @in_every_state
 def test_average_duration_allows_for_unsampled_placeholder_dates(state):
     for seed in SEEDS:

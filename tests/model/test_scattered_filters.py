@@ -236,12 +236,7 @@ def build_shifts(day_count, seed=1):
     return JoinedTable("settled", columns, ["carrier"])
 
 
-HIDDEN_STEP = pytest.mark.xfail(strict=True, reason="the step is within the noise of each of a small key's buckets")
-
-
-@pytest.mark.parametrize(
-    ("day_count", "aggregate"), [*((30, each) for each in AGGREGATES), pytest.param(45, "COUNT(*)", marks=HIDDEN_STEP)]
-)
+@pytest.mark.parametrize(("day_count", "aggregate"), [*((30, each) for each in AGGREGATES), (45, "COUNT(*)")])
 def test_hours_by_key_where_a_shift_starts_within_the_buckets(day_count, aggregate):
     build_shifts(day_count).assert_coverage(
         *(

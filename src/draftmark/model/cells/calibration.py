@@ -321,6 +321,7 @@ def _create_cell(row_count: float, limits: tuple[float, float], rates: np.ndarra
     (mean, variance), variances, biases = compute_mean_and_variance(rates), errors[VARIANCE], errors[SQUARED_BIAS]
     return Cell(
         row_count * rates[COUNT],
+        row_count,
         *limits,
         rates[VALID] / rates[COUNT],
         mean,

@@ -19,6 +19,7 @@ class Cell(NamedTuple):
     """The rows that pass all filters, with values in the model's unit."""
 
     row_count: float
+    unfiltered_count: float
     min_count: float
     max_count: float
     valid_share: float  # Of `row_count`.
@@ -81,10 +82,12 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     mean_bias += (valid_count * (scale * cell.mean - mean)) ** 2  # An impossible mean errs by its clipped distance.
     sum_bias = mean_bias + select_values(moved, moved * moved_squares[1], 0)
     mean_bias += select_values(moved, moved * moved_squares[2], 0)
+    unexpected_count = min(request.shared_errors.unexpected_share * cell.unfiltered_count, highs[0] - count)
+    unexpected_mean = request.shared_errors.unexpected_mean
     squares = (
-        count_scale * cell.squared_biases[0] + relative_variance * count**2,
-        sum_scale * cell.squared_biases[1] + sum_bias,
-        sum_scale * cell.squared_biases[2] + mean_bias,
+        count_scale * (cell.squared_biases[0] + unexpected_count**2) + relative_variance * count**2,
+        sum_scale * (cell.squared_biases[1] + (unexpected_count * unexpected_mean) ** 2) + sum_bias,
+        sum_scale * (cell.squared_biases[2] + (unexpected_count * (unexpected_mean - cell.mean)) ** 2) + mean_bias,
     )
     variances = (
         count_scale * cell.variances[0] + request.independence * squares[0],

@@ -28,6 +28,7 @@ VARIANCE, SQUARED_BIAS = range(2)
 _FLOAT16_ERROR = 2e-4
 _MIN_DEPENDENCE = 0.15
 _MIN_KEY_DEPENDENCE = 0.1
+_EXTREME_ODDS_RATIO = 300
 _MIN_OTHER_BIN_SHARE = 0.4  # Rows that join a bin raise its share only in proportion to the other bins' share.
 
 
@@ -73,6 +74,29 @@ def compute_errors(
         noise = cell.row_count * noise + max(squares[aggregate], cell.min_squares[aggregate])
         errors[VARIANCE, aggregate] = constants.noise**2 * noise + fit.variances[aggregate]
         errors[SQUARED_BIAS, aggregate] *= cell.row_count**2
+    for second in range(2, len(columns)):
+        for first in range(1, second):
+            _add_odds_errors(request, cell, fit, table, first, second, errors)
+
+
+@compile_inline
+def _add_odds_errors(
+    request: Request, cell: FittedCell, fit: Record, table: np.ndarray, first: int, second: int, errors: np.ndarray
+) -> None:
+    """Add the error in the log odds ratio of the filters `first` - 1 and `second` - 1, where no sum measures it."""
+    constants, is_summed, bits = request.constants, request.filters.is_summed, (1 << first >> 1, 1 << second >> 1)
+    both = table[bits[0] | bits[1], COUNT]
+    only_first, only_second = abs(table[bits[0], COUNT] - both) + 1e-9, abs(table[bits[1], COUNT] - both) + 1e-9
+    neither = abs(1 - both - only_first - only_second) + 1e-9
+    # This is the derivative of the passing rows by the log odds ratio, at constant marginals.
+    slope = cell.row_count * fit.rates[COUNT] / (1 + both * (1 / only_first + 1 / only_second + 1 / neither))
+    odds_ratio = both * neither / (only_first * only_second)
+    shared_square = (constants.extreme_odds * slope / (1 + _EXTREME_ODDS_RATIO * min(odds_ratio, 1 / odds_ratio))) ** 2
+    key_variance = constants.key_interaction**2 * (not (is_summed[first - 1] or is_summed[second - 1]))
+    key_square = key_variance * slope**2 * max(1 - cell.key_row_count / request.grid.row_counts[0], 0)
+    for aggregate, square in enumerate(compute_row_squares(fit.rates)):  # The patterns' means are unmeasured too.
+        errors[VARIANCE, aggregate] += square * (1 - request.persistence) * key_square
+        errors[SQUARED_BIAS, aggregate] += square * (request.persistence * key_square + shared_square)
 
 
 @compile_inline

@@ -16,6 +16,7 @@ class ErrorConstants(NamedTuple):
     time_bin: float = 1.6
     arrival_variation: float = 1.5
     shared_arrivals: float = 1.5
+    periodic_arrivals: float = 1.0
     time_variation: float = 1.5
     series_variation: float = 0.35
     series_mix: float = 0.6
@@ -42,18 +43,23 @@ class ErrorConstants(NamedTuple):
     key_dependence: float = 1.5
     shared_dependence: float = 1.0
     key_excess: float = 0.5
+    excess_attribution: float = 0.7
+    concentration: float = 0.6
     rare_burst: float = 1.0
     unsummed: float = 0.35
     shift: float = 0.3
     tree_misfit: float = 1.0
     key_misfit: float = 0.01
     interaction: float = 0.42
+    key_interaction: float = 0.5
+    extreme_odds: float = 0.6
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
     disagreement: float = 0.65
     min_bias: float = 0.002
     # The sample
     mixture_check: float = 1.0
+    unexpected_rows: float = 1.0
     untested: float = 3.0
     evidence: float = 1.0  # 1 or 0.
     # Groups and intervals

@@ -59,6 +59,7 @@ class Filters(NamedTuple):
     columns: np.ndarray  # The measure, or -1 without one, and then the filters.
     is_category: np.ndarray  # [filter]
     is_discrete: np.ndarray  # [filter]: whether it accepts or rejects single values, as any filter of a category does.
+    is_summed: np.ndarray  # [filter]: whether the grids have sums of its column.
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
     value_range: tuple[float, float]  # Of the measure, in its unit.
@@ -174,8 +175,9 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
         max_bin_count = max(max_bin_count, len(model.columns[column].levels.edges))
         for position, start in enumerate(model.columns[column].levels.starts):
             level_starts[index, position] = start
-    is_discrete = np.empty(filter_count, np.int64)
+    is_discrete, is_summed = np.empty(filter_count, np.int64), np.empty(filter_count, np.int64)
     for index in range(filter_count):
+        is_summed[index] = model.columns[columns[index + 1]].weights[SUM] > 0
         own_bins, shares = model.columns[columns[index + 1]].bins, get_shares(conditions, index)
         is_discrete[index] = (
             is_category[index]
@@ -205,7 +207,7 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
     ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
     passes_null = weights[VALID] > 0 and (not has_own_filter or own_shares[0] > 0)
     filters = Filters(
-        weights, columns, is_category, is_discrete, bins, level_starts, ranges[0], ranges[1], passes_null, min_share
+        weights, columns, is_category, is_discrete, is_summed, bins, level_starts, *ranges, passes_null, min_share
     )
     return PreparedFilters(filters, factors, cuts)
 

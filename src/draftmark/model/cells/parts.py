@@ -83,7 +83,7 @@ def add_cells(
     variance, passing_variance = compute_mean_and_variance(values)[1], compute_mean_and_variance(passing)[1]
     trends = compute_table_trends(table.marginals, family.marginals, model.time_grid, filters, time_groups, variance)
     all_time, count_variances = select_all_time(model), np.zeros(len(time_groups.sums))
-    dependence, persistence, independence, shared_arrivals = _measure_key_errors(
+    dependence, persistence, group_ratio, shared_arrivals = _measure_key_errors(
         model, part, columns, len(groups), constants
     )
     request = borrow_struct(  # Its first use is the check of the whole table.
@@ -95,7 +95,7 @@ def add_cells(
             filters,
             borrow_struct(all_time),
             trends,
-            SharedErrors(count_variances, 0.0, 0.0),
+            SharedErrors(count_variances, 0.0, 0.0, 0.0, 0.0),
             constants,
             family.cluster_sizes,
             family.drift_variances,
@@ -103,10 +103,13 @@ def add_cells(
             part.sample_weight,
             measure.scale,
             dependence,
+            min(np.sqrt(_sum_squares(family.dependence, columns[1:])), 1.0),
+            group_ratio,
             persistence,
-            independence,
+            _WINDOW_INDEPENDENCE * group_ratio**2,
             shared_arrivals,
-            _is_targeted(len(part.keys) + part.other_key_count, len(family.marginals.row_counts), groups.shape[1]),
+            _is_targeted(len(part.keys) + part.other_key_count, len(family.marginals.row_counts)),
+            (groups.shape[1] > 1) * time_groups.sums[:, ROWS].sum() / model.time_grid.row_counts[0],
         )
     )
     count_variance, mean_variance = compute_bin_variances(
@@ -119,6 +122,7 @@ def add_cells(
         calibrate_keys(request, np.zeros(1, np.int64), np.full(1, 1e6), integrals, np.zeros(1, np.int32), whole)
         errors = check_mixture(model, part.conditions, part.mask, measure, whole[0, 0], constants)
         count_variance, mean_variance = count_variance + errors[0], mean_variance + errors[1]
+        request.shared_errors.unexpected_share, request.shared_errors.unexpected_mean = errors[2:]
     fine_bin_variance = 0.0
     for time_group in range(len(count_variances)):
         time_variance = compute_time_variance(time_groups, time_group, constants)
@@ -157,7 +161,7 @@ def _defer_keys(pass_counts: np.ndarray, max_key_count: int) -> tuple[np.ndarray
 def _measure_key_errors(
     model: PackedMixture, part: Part, columns: np.ndarray, group_count: int, constants: ErrorConstants
 ) -> tuple[float, float, float, np.ndarray]:
-    """Return the `dependence`, `persistence`, `independence` and `shared_arrivals` of Request."""
+    """Return the `dependence`, `persistence`, `group_ratio` and `shared_arrivals` of Request."""
     shared_square, arrivals = 0.0, np.zeros((len(model.time_grid.parents), 2))
     for index, weight in enumerate(part.shared_weights):
         if weight:
@@ -172,7 +176,7 @@ def _measure_key_errors(
     if len(part.shared_weights):
         own_share = _count_groups(part.key_groups, np.zeros(group_count, np.bool_)) / len(part.keys)
     persistence = _PERSISTENCE * (shared_share + (1 - shared_share) * own_share)
-    return min(np.sqrt(max(square, shared_square)), 1.0), persistence, _WINDOW_INDEPENDENCE * own_share**2, arrivals
+    return min(np.sqrt(max(square, shared_square)), 1.0), persistence, own_share, arrivals
 
 
 @compile_kernel
@@ -181,8 +185,8 @@ def _omit_time_values(integral: Integral) -> Integral:
 
 
 @compile_inline
-def _is_targeted(key_count: int, family_key_count: int, time_group_count: int) -> bool:
-    return time_group_count == 1 and key_count <= _MAX_TARGETED_KEY_COUNTS[int(2 * key_count < family_key_count)]
+def _is_targeted(key_count: int, family_key_count: int) -> bool:
+    return key_count <= _MAX_TARGETED_KEY_COUNTS[int(2 * key_count < family_key_count)]
 
 
 @compile_inline

@@ -18,6 +18,8 @@ class SharedErrors(NamedTuple):
     count_variances: np.ndarray  # [time group]: of a cell's passing rows, divided by their square.
     mean_variance: float  # Of the mean of its values, divided by their variance.
     fine_bin_variance: float  # The part of `count_variances` that the sample has too, since it stores only fine bins.
+    unexpected_share: float  # Of the table's rows: those that pass in the sample, and that the mixture cannot locate.
+    unexpected_mean: float  # Of their values.
 
 
 class Request(NamedTuple):
@@ -38,9 +40,12 @@ class Request(NamedTuple):
     sample_weight: float  # The rows that one sampled row stands for, or 0 if the sample is not used.
     scale: float  # The model's unit of the measure, divided by that of the groups.
     dependence: float  # The root of the share of the query's columns' variance that the keys explain.
+    filter_dependence: float  # The same for the filters' columns alone.
+    group_ratio: float  # The number of groups, divided by that of the keys.
     persistence: float  # The share of a key's own variance that counts as bias, since other cells repeat it.
     independence: float  # The share of a cell's squared bias that counts as variance, since other windows lack it.
     shared_arrivals: (
         np.ndarray
     )  # [time level, (time variance, cut variance)] of the arrivals of a group's keys together.
-    is_targeted: bool  # Whether it has so few cells that it may be aimed at an anomaly.
+    is_targeted: bool  # Whether it has so few keys that it may be aimed at an anomaly.
+    grouped_time_share: float  # Of the table's rows in all time groups together, or 0 if there is only one.

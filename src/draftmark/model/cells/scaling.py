@@ -32,6 +32,7 @@ from draftmark.model.cells.small_keys import (
     KeyRates,
     PassRate,
     add_small_keys,
+    compute_attribution_error,
     compute_excess_variance,
 )
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
@@ -83,6 +84,7 @@ class _Workspace(NamedTuple):
     table_rates: np.ndarray  # [time group, (in the group, over all time)]: the table's share of passing rows.
     mean_changes: np.ndarray  # [time group]: the table's mean in the group, less that over all time.
     dependences: np.ndarray  # [time group]: the squared dependence on the key and on its time.
+    correlations: np.ndarray  # [time group]: of the outcomes of the filters in two rows of one key.
     table_squares: np.ndarray  # From `compute_row_squares`, of the table's passing rows.
     table_variance: float
 
@@ -122,7 +124,8 @@ def scale_keys(
     mixtures = _KeyMixtures(request.component_weights[integral.tree], outer_values)
     time_slice = allocate_time_slice(request.grid.parents.shape[1], 1)
     arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
-    group_arrays = np.zeros((groups.shape[1], 2)), np.zeros(groups.shape[1]), np.empty(groups.shape[1])
+    size = groups.shape[1]
+    group_arrays = np.zeros((size, 2)), np.zeros(size), np.empty(size), np.empty(size)
     squares = np.array(compute_row_squares(outer_values[0, MOMENT_COUNT:]))
     owners = (
         _Workspace(*arrays, time_slice, *group_arrays, squares, compute_mean_and_variance(outer_values[0])[1]),
@@ -156,7 +159,7 @@ def _follow_table(request: Request, mixtures: _KeyMixtures, work: _Workspace) ->
     """Write the time groups' fields of `work`. The filters' changes in time are taken as independent."""
     groups, overall_share = request.time_groups, min(abs(mixtures.split_values[0, MOMENT_COUNT]) + 1e-9, 1)
     for group in range(len(groups.sums)):
-        share, dependence, entry = overall_share, request.dependence**2, groups.starts[0, group]
+        share, dependence, entry = overall_share, 0.0, groups.starts[0, group]
         if entry < groups.starts[0, group + 1] and groups.shares[entry] < WHOLE_SHARE:
             max_share, means = 1.0, request.trends.rates[entry, MEAN_SERIES]
             work.mean_changes[group] = means[0] - means[1] if request.filters.weights[SUM] else 0.0
@@ -169,7 +172,8 @@ def _follow_table(request: Request, mixtures: _KeyMixtures, work: _Workspace) ->
             rarity = 1 / (1 + (request.filters.min_share / _RARE_SHARE) ** 2)
             dependence += request.constants.rare_burst**2 * rarity * (1 - groups.shares[entry]) ** 4
         work.table_rates[group, 0], work.table_rates[group, 1] = share, overall_share
-        work.dependences[group] = min(dependence + _MIN_KEY_DEPENDENCE**2, 1)
+        work.dependences[group] = min(request.dependence**2 + dependence + _MIN_KEY_DEPENDENCE**2, 1)
+        work.correlations[group] = min(request.filter_dependence**2 + dependence, 1)
 
 
 @compile_inline
@@ -339,6 +343,9 @@ def _compute_pass_rate(request: Request, rates: KeyRates, group: int, work: _Wor
     share = follow_share(rates.share, work.table_rates[group])
     residual = share * (1 - share) + _MIN_RESIDUAL
     dependence = constants.key_dependence**2 * work.dependences[group] * residual
+    # An interval must hold if its group has rows. Given one passing row, the key's expected share rises by this much.
+    rise = work.correlations[group] * (1 - share)
+    dependence = max(dependence, request.group_ratio * (constants.concentration * rise) ** 2)
     squared_bias = (constants.table_trend * (share - rates.share)) ** 2
     squared_bias += request.persistence * dependence
     dependence *= 1 - request.persistence
@@ -375,12 +382,15 @@ def _scale_cell(
     max_count = min(arrivals.max_count, rates.max_passing_count)
     row_weight, row_mean = constants.noise**2 * (min_count < max_count), passing_valid_share * mean
     count_variance, measure_rows = arrivals.variance * share**2, measure_rows * share**2
-    sum_variance = count_variance * row_mean**2 + measure_rows * (squares[1] - row_mean**2)
+    sum_variance = count_variance * row_mean**2 + measure_rows * (squares[2] + row_mean * (mean - row_mean))
+    attribution = (count * share * passing_valid_share * compute_attribution_error(request, rates, excess)) ** 2
+    own_attribution, attribution = (1 - request.persistence) * attribution, request.persistence * attribution
     variances = (
         count_variance + residual_rows + row_weight,
-        sum_variance + residual_rows * squares[1] + row_weight * max(squares[1], table_squares[1]),
-        (measure_rows + residual_rows) * squares[2] + row_weight * max(squares[2], table_squares[2]),
+        sum_variance + residual_rows * squares[1] + row_weight * max(squares[1], table_squares[1]) + own_attribution,
+        (measure_rows + residual_rows) * squares[2] + row_weight * max(squares[2], table_squares[2]) + own_attribution,
     )
     count_bias = arrivals.squared_bias * share**2
-    biases = bias_rows + count_bias, bias_rows * squares[1] + count_bias * row_mean**2, bias_rows * squares[2]
-    return Cell(count * share, min_count, max_count, passing_valid_share, mean, variance, variances, biases)
+    sum_bias = bias_rows * squares[1] + count_bias * row_mean**2 + attribution
+    biases = bias_rows + count_bias, sum_bias, bias_rows * squares[2] + attribution
+    return Cell(count * share, count, min_count, max_count, passing_valid_share, mean, variance, variances, biases)

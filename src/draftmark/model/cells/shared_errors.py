@@ -86,10 +86,11 @@ def check_mixture(
     measure: ScaledMeasure,
     table: Record,
     constants: ErrorConstants,
-) -> tuple[float, float]:
+) -> tuple[float, float, float, float]:
     """Compare `table`, the GROUP of all passing rows of any key and time, with the sampled rows in `mask`.
 
-    Return the relative variances of the count and of the mean that the differences suggest.
+    Return the relative variances of the count and of the mean that the differences suggest, and then the
+    `unexpected_share` and `unexpected_mean` of SharedErrors.
     """
     count, valid_count, row_count = table.sums[COUNT] + TINY, table.sums[VALID] + TINY, model.time_grid.row_counts[0]
     mean, square = (table.sums[SUM] + TINY) / valid_count, table.sums[SQUARE] + TINY
@@ -108,13 +109,17 @@ def check_mixture(
     min_size = constants.untested / trust**2.5
     untested = (min_size / (min_size + rate * count)) ** 2
     count_variance = untested + constants.mixture_check**2 * error / count**2
+    # The more of the passing rows the mixture lacks, the less its own counts say about which cells have them.
+    unexpected_share = max(1 - rate * count / (sums[COUNT] + TINY), 0) * np.sqrt(error) / row_count
+    unexpected_share *= constants.unexpected_rows
     if sums[VALID] < 1:
-        return count_variance, untested
+        return count_variance, untested, unexpected_share, 0.0
     row_variance = abs(square / valid_count - mean**2) + TINY
     noise = max(noises[SUM] / sums[VALID], row_variance) / sums[VALID]
     variance = table.variances[AVG_AGGREGATE] + table.biases[AVG_AGGREGATE] ** 2
     error = estimate_squared_error(sums[SUM] / sums[VALID], variance / valid_count**2 + noise)
-    return count_variance, untested + constants.mixture_check**2 * error / row_variance
+    mean_variance = untested + constants.mixture_check**2 * error / row_variance
+    return count_variance, mean_variance, unexpected_share, (mean + sums[SUM] / sums[VALID]) / measure.scale
 
 
 @compile_kernel

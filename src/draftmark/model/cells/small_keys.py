@@ -3,6 +3,7 @@
 Most keys are such, so their errors are polynomials in their row count, with one set of coefficients for a whole tier.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -54,11 +55,22 @@ class PassRate(NamedTuple):
 def compute_excess_variance(request: Request, rates: KeyRates, totals: Totals, share: float) -> float:
     """Return the variance of the `share` of one bucket's sum, if its excess over the mixture's is one incident."""
     square = (totals.total - totals.valid_count * rates.mean) ** 2
-    if not request.is_targeted:
+    if request.grouped_time_share or not request.is_targeted:
         square -= (
             _EXCESS_CHI_SQUARE * rates.variance * totals.valid_count * (1 + request.dependence**2 * totals.valid_count)
         )
     return (request.constants.key_excess * (1 - share)) ** 2 * max(square, 0)
+
+
+@compile_inline
+def compute_attribution_error(request: Request, rates: KeyRates, excess: float) -> float:
+    """Return the standard deviation of the passing rows' mean, if the key's mean exceeds the mixture's by `excess`.
+
+    The estimate divides the excess by variance. It may as well follow the standard deviations, or the means.
+    """
+    slope = min(rates.passing_variance / rates.variance, 1)
+    other_slope = max(math.sqrt(slope), min(abs(rates.passing_mean) / (abs(rates.mean) + TINY), 1))
+    return request.constants.excess_attribution * (other_slope - slope) * abs(excess)
 
 
 @compile_inline
@@ -131,8 +143,10 @@ def add_small_keys(
             )
         totals = _gather_totals(request, tier, keys, first, has_totals, is_exact)
         row_count, mean = totals.row_count, rates.passing_mean + slope * mean_change
+        excess = convert_like(0.0, row_count)
         if has_totals:
-            mean += slope * (totals.total / (totals.valid_count + TINY) - rates.mean)
+            excess = totals.total / (totals.valid_count + TINY) - rates.mean
+            mean += slope * excess
             if request.filters.passes_null:
                 valid_share = min(totals.valid_count / (row_count + TINY) * rates.valid_ratio, 1)
         lows, highs = limit_moments(request, totals, row_count * is_whole, row_count)
@@ -150,10 +164,13 @@ def add_small_keys(
         mean_variance = rows * valid_share * variance
         mean_variance += (constants.rounding * scale * share) ** 2 * totals.rounding_variance
         mean_variance += (pass_rate.share * scale) ** 2 * compute_excess_variance(request, rates, totals, time_share)
+        attribution_square = (scale * valid_count * compute_attribution_error(request, rates, excess)) ** 2
+        mean_variance += (1 - request.persistence) * attribution_square
+        total_bias = math.sqrt((row_count * mean_bias) ** 2 + request.persistence * attribution_square)
         sum_variance = mean_variance + count_variance * row_mean**2 + rows * row_mean * (mean - row_mean)
-        biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
+        biases = row_count * count_bias, row_count * count_bias * abs(row_mean) + total_bias, total_bias
         variances = count_variance, sum_variance, mean_variance
-        add_errors(group, mean, variances, (row_count * biases[0], row_count * biases[1], row_count * biases[2]))
+        add_errors(group, mean, variances, biases)
         add_lanes_to_records(group, 0, 3, groups, scratch)
         if not request.sample_weight:
             add_lanes_to_records(group, 3, 4, groups, scratch)

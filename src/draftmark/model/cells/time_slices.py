@@ -20,6 +20,7 @@ from draftmark.model.cells.marginals import CERTAIN, CUT, EDGE, get_count_limits
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.table_trends import MEAN_SERIES, VALID_SERIES, follow_share
 from draftmark.model.cells.time_groups import WHOLE_SHARE
+from draftmark.model.format.bins import RANGE_CUT_COUNT
 from draftmark.model.format.model import (
     ARRIVALS,
     COUNT,
@@ -140,7 +141,7 @@ def _compute_trend_variance(
     trend = request.constants.trend**2 * groups.period_count * min(edge**2 * square, limit)
     square = min(square, 16 * limit)  # No part of a bucket has more rows than the whole.
     is_short, is_spike = length <= _MAX_TARGETED_BUCKET_COUNT, square > _SPIKE_CHI_SQUARE * min_noise
-    if request.is_targeted:
+    if request.is_targeted and request.grouped_time_share * len(sums) <= _MAX_TARGETED_BUCKET_COUNT:
         trend = max(trend, request.constants.anomaly**2 * (1 - share) * square * is_short)
     if is_any_set(is_spike):
         spike = select_values(is_spike, _measure_spike(sums, counts, bucket, max(row_variance, 0)), 0)
@@ -252,6 +253,11 @@ def _divide_bucket(request: Request, tier: Record, grids: KeyGrids, group: int, 
             variation = risk * grids.arrival_variance
             if groups.is_periodic:
                 variation += _compute_variation(request, level, share, request.marginals.time_variances[level, -1], 0.0)
+                # No bucket shows the key's own cycle, which moves its rows across the cut alike in every period.
+                cut_count = min(entry_count, RANGE_CUT_COUNT * groups.period_count)
+                square = cut_count * (constants.periodic_arrivals * count * risk) ** 2
+                variance += (1 - request.persistence) * square
+                squared_bias += request.persistence * square
             variance += constants.noise**2 * cluster_size * count * risk
             shared_variation = compute_shared_variation(request, level, share)
             variance += (constants.arrival_variation * count) ** 2 * max(variation - shared_variation, 0)

@@ -155,11 +155,16 @@ def bound_deviations(distribution: Distribution, known_values: np.ndarray) -> np
     squares = (offsets - means.take(points.groups)) ** 2
     between = distribution.sum_by_group(points.row_counts * squares) / divisors
     within = distribution.sum_by_group(points.row_counts * values.deviations**2) / divisors
+    # A group with a part of a bin's rows may have those at one end, and so up to the whole bin's squared deviations.
+    shares = np.clip(row_counts / max(known_values[1].sum(), 1), 1e-12, 1).take(points.groups)
+    distances = np.maximum(values.highs - values.means, values.means - values.lows)
+    distances = np.minimum(distances, values.deviations / np.sqrt(shares))
+    bin_errors = np.sqrt(distribution.sum_by_group(points.row_counts * distances**2) / divisors)
     ratios = squares / (between.take(points.groups) + 1e-300)
     errors = scale * np.sqrt(distribution.sum_by_group(points.variances * (ratios - 1) ** 2)) / divisors
     tails = scale**2 * _compute_tail_square(*known_values) * multiplicities / divisors
-    lows = np.sqrt(between * np.maximum(1 - errors, 0)) - np.sqrt(within)
-    highs = np.sqrt(between + np.hypot(between * errors, np.sqrt(between) * np.sqrt(tails)) + tails) + np.sqrt(within)
+    lows = np.sqrt(between * np.maximum(1 - errors, 0)) - bin_errors
+    highs = np.sqrt(between + np.hypot(between * errors, np.sqrt(between) * np.sqrt(tails)) + tails) + bin_errors
     is_sparse = row_counts < _MIN_DEVIATION_POINT_COUNT * multiplicities
     result = np.array([np.sqrt(between + within), np.where(is_sparse, 0, lows), np.where(is_sparse, spans, highs)])
     return result.clip(0, spans * 0.7072)  # Two rows at the extremes have the largest deviation.

@@ -37,6 +37,7 @@ from draftmark.model.training.variation import (
     measure_arrival_variances,
     measure_bin_drifts,
     measure_fine_dependence,
+    measure_subdivision_variances,
     measure_time_roughness,
     measure_time_variances,
 )
@@ -101,6 +102,9 @@ class _FamilyAssembler:
         self._leaves = find_leaves(structure, sample.rows.top_bins)
         self._error_meter = KeyErrorMeter(structure, grid, densities)
         self._time_order = np.argsort(sample.times).astype(np.uint32)
+        self._subdivision_variances = measure_subdivision_variances(
+            self._grid, self._structure.scores, self._sample, self._time_order
+        )
 
     def assemble_family(
         self, plan: FamilyPlan, totals: KeyTotals, tier_sums: list[TierSums], cluster_sizes: np.ndarray
@@ -122,7 +126,15 @@ class _FamilyAssembler:
             plan.slot_starts,
             totals.row_counts.astype(np.float32),
             *_pack_grids(plan.tiers, tier_sums, structure.encoding.weight_count),
-            *measure_time_variances(self._grid, structure.scores, sample.top_bins, sample.time_bins, order, starts),
+            *measure_time_variances(
+                self._grid,
+                structure.scores,
+                sample.top_bins,
+                sample.time_bins,
+                order,
+                starts,
+                self._subdivision_variances,
+            ),
             arrival_variances,
             deviations.view(np.uint16),
         )

@@ -5,13 +5,14 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.format.structure import Encoding
-from draftmark.model.simd.lanes import compile_kernel
+from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.training.row_encoding import EncodedRows
 
 _PRIOR_ROW_COUNT = 3
 _MIN_KEY_SAMPLE_SIZE = 4
 # Weights are scaled to a mean magnitude near 1. The model stores the deviations as float16.
 _MIN_DEVIATION, _MAX_DEVIATION = 1e-4, 2.0**15
+_MIN_SCALE = 1e-12  # Of a bin's values, relative to the table's. It keeps the rounding steps within float32.
 _MAX_REGRESSION_ROW_COUNT = 200_000
 _MAX_REGRESSION_TERM_COUNT = 200_000_000  # Rows times columns times weights.
 
@@ -67,21 +68,30 @@ def fit_predictions(
         top_edges = column.levels.get_edges(-1)
         level_starts = [np.searchsorted(top_edges, column.levels.get_edges(level)[:-1]) for level in range(level_count)]
         sums = np.concatenate([np.add.reduceat(top_sums, starts) for starts in level_starts])
-        sums += 1e-3 * top_sums.sum(0) / len(weights)
         divisors = table_deviations.copy()
         divisors[np.flatnonzero(weight_columns == index)] = 1
-        parts.append((*_fit_bins(sums, divisors), _round_mantissas((sums[:, 0, 0] + 0.5) / len(weights), 3)))
+        fits = _fit_bins(sums, 1e-3 * top_sums.sum(0) / len(weights), divisors)
+        parts.append((*fits, _round_mantissas((sums[:, 0, 0] + 0.5) / len(weights), 3)))
     intercepts, slopes, deviations, shares = map(np.concatenate, zip(*parts, strict=True))
     starts = sizes.cumsum().reshape(sizes.shape) - sizes
     return SlotPredictions(starts.T.copy(), intercepts, slopes, deviations, shares, weight_columns)
 
 
-def _fit_bins(sums: np.ndarray, divisors: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return the intercepts, the slopes, and the deviations over `divisors`."""
+def _fit_bins(
+    sums: np.ndarray, prior_sums: np.ndarray, divisors: np.ndarray
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the intercepts, the slopes, and the deviations over `divisors`.
+
+    Hosts round a bin's sums in units of its deviation. So `prior_sums` and the floor of the deviation, which have the
+    table's magnitude, shrink in a bin whose values are far smaller.
+    """
+    mean_squares = sums[:, -1] / np.maximum(sums[:, 0], 1)
+    scales = np.where(mean_squares > 0, np.minimum(mean_squares * prior_sums[0] / (prior_sums[-1] + TINY), 1), 1)
+    sums = sums + scales[:, None] * prior_sums
     _, x, y, xx, xy, yy = np.moveaxis(sums / sums[:, :1], 1, 0)
     variances = np.abs(yy - y * y)
     slopes = np.rint(32 * ((xy - x * y) / (np.abs(xx - x * x) + 1e-3 * variances + 1e-12)).clip(0, 8)) / 32
-    deviations = np.sqrt(variances) + _MIN_DEVIATION
+    deviations = np.sqrt(variances) + _MIN_DEVIATION * np.sqrt(scales).clip(_MIN_SCALE)
     intercepts = _round_means(y - slopes * x, deviations)
     return intercepts, slopes.astype(np.float32), _round_mantissas(deviations / divisors, 1)
 

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from draftmark.model.format.bins import FineBins, TimeGrid
+from draftmark.model.format.bins import FineBins, TimeGrid, create_levels, create_time_grid
 from draftmark.model.format.model import ARRIVALS, DRIFT_BUCKET_COUNTS, DRIFT_SCALE
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY, compile_kernel
@@ -17,6 +17,28 @@ _PAIR_DEVIATION = 6 / 90**0.5  # Of the statistic of one pair, if arrivals follo
 _MAX_FINE_DEPENDENCE_PRODUCT_COUNT = 200_000_000
 _MAX_DRIFT_SAMPLE_SIZE = 300_000
 _DRIFT_PARENT_LEVEL = 2
+_MAX_SUBDIVISION_DEPTH = 4
+_MIN_SUBDIVISION_SIZE = 8  # The sampled rows of an average part of a fine time bin. With fewer, noise dominates.
+
+
+def measure_subdivision_variances(
+    grid: TimeGrid, scores: np.ndarray, sample: EncodedRows, order: np.ndarray
+) -> np.ndarray:
+    """Return [depth, column + 1]: the further share of the variance that each halving of the fine time bins explains.
+
+    `order` sorts `sample` by time. A cycle that is shorter than the bins shows at none of the levels of `grid`.
+    """
+    time_bins, bin_count = sample.time_bins[order].astype(np.int64), grid.parents.shape[1]
+    max_part_count = min(len(order) // _MIN_SUBDIVISION_SIZE, np.iinfo(sample.time_bins.dtype).max)
+    depth = min((max(max_part_count // bin_count, 1)).bit_length() - 1, _MAX_SUBDIVISION_DEPTH)
+    ranks, parts = np.arange(len(order)) - time_bins.searchsorted(time_bins), np.empty_like(sample.time_bins)
+    parts[order] = (time_bins << depth) + (ranks << depth) // np.bincount(time_bins)[time_bins]
+    edges = [np.arange(0, (bin_count << depth) + 1, 1 << depth - level) for level in range(depth + 1)]
+    part_grid = create_time_grid(create_levels(edges), np.ones(bin_count << depth))
+    scores, starts = np.nan_to_num(scores, nan=-0.5), np.array([0, len(order)])
+    correlations = _correlate_pairs(part_grid, scores, sample.top_bins, parts, order, starts)
+    correlations[:, -1] = 0  # The parts have equal sizes, so they say nothing about arrivals.
+    return np.diff(np.maximum.accumulate(correlations.clip(0)), axis=0)
 
 
 def measure_time_variances(
@@ -26,6 +48,7 @@ def measure_time_variances(
     time_bins: np.ndarray,
     order: np.ndarray,
     starts: np.ndarray,
+    subdivision_variances: np.ndarray,
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the last two fields of Marginals, from the correlation of sampled rows that share a key and a bucket.
 
@@ -34,7 +57,9 @@ def measure_time_variances(
     correlations = _correlate_pairs(grid, np.nan_to_num(scores, nan=-0.5), top_bins, time_bins, order, starts)
     parts = np.diff(np.maximum.accumulate(correlations.clip(0)), axis=0, append=np.nan)
     parts[-1] = parts[-2] if len(parts) > 1 else 0
-    depths = np.arange(len(parts)) - np.arange(len(parts))[:, None]
+    level_count, parts = len(parts), np.pad(parts, ((0, len(subdivision_variances)), (0, 0)))
+    parts[level_count - 1 : -1] = np.maximum(parts[level_count - 1 : -1], subdivision_variances)
+    depths = np.arange(len(parts)) - np.arange(level_count)[:, None]
     return (depths >= 0) @ parts, np.where(depths >= 0, 0.25**depths, 0) @ parts
 
 
