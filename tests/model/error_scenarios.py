@@ -448,7 +448,7 @@ def add_distracting_columns(table):
     table.other_columns |= {f"z{index}": np.sin(5 * index * phases) for index in range(1, 7)}
 
 
-@register_scenario("trend", "arrival_variation")
+@register_scenario("evidence", "trend", "arrival_variation")
 def cause_periodic_arrivals(table):
     is_moved = (table.hours >= 22) & (table.noise < 0.5)
     table.accounts = np.where(is_moved, table.random.integers(0, 4, ROW_COUNT), table.accounts)

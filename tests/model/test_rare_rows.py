@@ -133,8 +133,8 @@ def test_deviation_allows_for_unsampled_sentinels(state):
 
 def test_deviation_of_groups_that_lie_at_the_edge_of_two_bins():
     random = np.random.default_rng(1)
-    codes = random.integers(0, 200, ROW_COUNT)
-    table = JoinedTable("settled", {"code": codes, "length": 100 * codes + random.normal(0, 1, ROW_COUNT)})
+    codes = random.integers(0, 2000, 3 * ROW_COUNT)
+    table = JoinedTable("settled", {"code": codes, "length": 10 * codes + random.normal(0, 1, len(codes))})
     table.assert_coverage("SELECT STDDEV(length), code FROM events GROUP BY 2")
 
 
