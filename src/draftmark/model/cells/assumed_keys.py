@@ -179,7 +179,9 @@ def _fit_dispersion(total: Record, is_mean: bool, fit: Record) -> None:
     dispersion = (excess + error_count * np.sqrt(variance)) / (fit.information + TINY)
     if is_mean:  # Means vary no more than single values do.
         dispersion = min(dispersion, (1 + fit.flaw_probability) * row_variance)
-    fit.variance += dispersion * max(1 - fit.scale_square / (total.row_count**2 + TINY), 0)
+    dispersion *= max(1 - fit.scale_square / (total.row_count**2 + TINY), 0)
+    # If one group in 1 + `dispersion` has all the rows, its relative error is `dispersion`, not the root of that.
+    fit.variance += dispersion if is_mean else dispersion * max(dispersion, 1)
 
 
 @compile_inline
