@@ -272,7 +272,7 @@ def cause_interaction(table):
     return table.format_periods("x = 1 AND y = 1", 12)
 
 
-@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "noise")
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "noise", "rounding")
 def cause_joint_drift(table):
     table.accounts //= 5
     table.x, table.y = table.hours // 2 % 2, table.hours // 1 % 2

@@ -17,6 +17,7 @@ from draftmark.model.cells.groups import (
     compute_row_squares,
 )
 from draftmark.model.cells.marginals import EDGE
+from draftmark.model.cells.regression import FLOAT16_ERROR
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import SIGNIFICANT_CHI_SQUARE, TimeSlice
 from draftmark.model.format.model import COUNT, COUNTS, SERIES, SQUARE, SUM, TOTALS, VALID
@@ -25,7 +26,6 @@ from draftmark.model.simd.vectors import select_values
 
 VARIANCE, SQUARED_BIAS = range(2)
 
-_FLOAT16_ERROR = 2e-4
 _MIN_DEPENDENCE = 0.15
 _MIN_KEY_DEPENDENCE = 0.1
 _EXTREME_ODDS_RATIO = 300
@@ -57,7 +57,7 @@ def compute_errors(
     measure_cluster_size = min(cluster_size, request.cluster_sizes[columns[0]])
     for aggregate in range(AGGREGATE_COUNT):
         magnitude = fit.rates[SQUARE] * fit.rates[VALID] if aggregate else fit.rates[COUNT] ** 2
-        errors[SQUARED_BIAS, aggregate] = (constants.rounding * _FLOAT16_ERROR) ** 2 * magnitude
+        errors[SQUARED_BIAS, aggregate] = (constants.rounding * FLOAT16_ERROR) ** 2 * magnitude
     edges = _add_bin_errors(request, cell, fit, table, overall, time_slice, errors[SQUARED_BIAS])
     count_edge, measure_edge, offset_variance = edges
     _add_mixture_errors(request, cell, fit, table, largest, errors[SQUARED_BIAS])
@@ -84,7 +84,7 @@ def _add_odds_errors(
     request: Request, cell: FittedCell, fit: Record, table: np.ndarray, first: int, second: int, errors: np.ndarray
 ) -> None:
     """Add the error in the log odds ratio of the filters `first` - 1 and `second` - 1, where no sum measures it."""
-    constants, is_summed, bits = request.constants, request.filters.is_summed, (1 << first >> 1, 1 << second >> 1)
+    constants, weights, bits = request.constants, request.filters.column_weights, (1 << first >> 1, 1 << second >> 1)
     both = table[bits[0] | bits[1], COUNT]
     only_first, only_second = abs(table[bits[0], COUNT] - both) + 1e-9, abs(table[bits[1], COUNT] - both) + 1e-9
     neither = abs(1 - both - only_first - only_second) + 1e-9
@@ -92,7 +92,7 @@ def _add_odds_errors(
     slope = cell.row_count * fit.rates[COUNT] / (1 + both * (1 / only_first + 1 / only_second + 1 / neither))
     odds_ratio = both * neither / (only_first * only_second)
     shared_square = (constants.extreme_odds * slope / (1 + _EXTREME_ODDS_RATIO * min(odds_ratio, 1 / odds_ratio))) ** 2
-    key_variance = constants.key_interaction**2 * (not (is_summed[first - 1] or is_summed[second - 1]))
+    key_variance = constants.key_interaction**2 * (not (weights[first - 1, SUM] or weights[second - 1, SUM]))
     key_square = key_variance * slope**2 * max(1 - cell.key_row_count / request.grid.row_counts[0], 0)
     for aggregate, square in enumerate(compute_row_squares(fit.rates)):  # The patterns' means are unmeasured too.
         errors[VARIANCE, aggregate] += square * (1 - request.persistence) * key_square

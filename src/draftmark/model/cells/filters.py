@@ -59,7 +59,8 @@ class Filters(NamedTuple):
     columns: np.ndarray  # The measure, or -1 without one, and then the filters.
     is_category: np.ndarray  # [filter]
     is_discrete: np.ndarray  # [filter]: whether it accepts or rejects single values, as any filter of a category does.
-    is_summed: np.ndarray  # [filter]: whether the grids have sums of its column.
+    column_weights: np.ndarray  # [filter, moment]: as `weights`, of its column. All are 0 if that has no sums.
+    column_moments: np.ndarray  # [filter, (mean, variance)]: of such a column in the table.
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
     value_range: tuple[float, float]  # Of the measure, in its unit.
@@ -175,9 +176,8 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
         max_bin_count = max(max_bin_count, len(model.columns[column].levels.edges))
         for position, start in enumerate(model.columns[column].levels.starts):
             level_starts[index, position] = start
-    is_discrete, is_summed = np.empty(filter_count, np.int64), np.empty(filter_count, np.int64)
+    is_discrete = np.empty(filter_count, np.int64)
     for index in range(filter_count):
-        is_summed[index] = model.columns[columns[index + 1]].weights[SUM] > 0
         own_bins, shares = model.columns[columns[index + 1]].bins, get_shares(conditions, index)
         is_discrete[index] = (
             is_category[index]
@@ -206,10 +206,34 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
     own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
     ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
     passes_null = weights[VALID] > 0 and (not has_own_filter or own_shares[0] > 0)
+    column_weights, column_moments = _describe_columns(model, conditions.columns)
     filters = Filters(
-        weights, columns, is_category, is_discrete, is_summed, bins, level_starts, *ranges, passes_null, min_share
+        weights,
+        columns,
+        is_category,
+        is_discrete,
+        column_weights,
+        column_moments,
+        bins,
+        level_starts,
+        *ranges,
+        passes_null,
+        min_share,
     )
     return PreparedFilters(filters, factors, cuts)
+
+
+@compile_kernel
+def _describe_columns(model: PackedMixture, columns: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the `column_weights` and `column_moments` of Filters."""
+    weights, moments = np.empty((len(columns), SQUARE), np.int64), np.zeros((len(columns), 2))
+    for index, column in enumerate(columns):
+        item = model.columns[column]
+        weights[index, COUNT], weights[index, VALID], weights[index, SUM] = item.weights
+        if item.weights[SUM]:
+            moments[index, 0] = item.bins.sums[1:].sum() / (item.bins.counts[1:].sum() + TINY)
+            moments[index, 1] = item.variance
+    return weights, moments
 
 
 @compile_inline

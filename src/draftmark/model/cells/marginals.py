@@ -22,6 +22,7 @@ from draftmark.model.simd.reductions import add_float16_rows
 CERTAIN, CUT, EDGE = 1, 2, 3
 
 _NEIGHBOR_WEIGHT = 0.2
+_TABLE_CORRECTION_ERROR = 0.7  # A key has between none and twice the table's change of the mean within a bin.
 _MAX_PREFETCHED_RUN_COUNT = 4
 
 # One filter's sums over a key's profile, which covers all time.
@@ -260,6 +261,8 @@ def sum_profile(
                 passing = sums[2, moment] / sums[3, moment] * total
             elif is_cut:  # The values have both signs.
                 passing += sums[2, moment] - share * sums[3, moment]
+            if is_cut and moment == SUM and filters.columns[index] != filters.columns[0]:
+                overall.slope += _TABLE_CORRECTION_ERROR * abs(passing - share * total)
             sums[0, moment] += passing
             sums[1, moment] += total
     for moment in range(moment_count):

@@ -39,6 +39,7 @@ FIT = np.dtype(
 )
 
 _PRODUCT_MOMENTS = np.array([[COUNT, VALID, SUM], [VALID, VALID, SUM], [SUM, SUM, SQUARE]])
+FLOAT16_ERROR = 2e-4  # The relative standard deviation of a stored sum.
 _RAKING_ITERATION_COUNT = 4
 _RIDGE = 0.003  # Keeps the standardized shift of a nearly constant feature finite.
 
@@ -170,6 +171,9 @@ def _regress_answers(
             )
             if column and not (index or aggregate):  # Only the mixture says how the finer totals change the count.
                 feature_variance += square * (row_count * (values[grid] - values[COUNTS])) ** 2
+            if index and moment and not aggregate:  # The count may be a small difference of two float16 sums.
+                error = request.constants.rounding * FLOAT16_ERROR * row_count * subset[moment]
+                feature_variance += 2 * square * inverse_variance * error**2
             if index:
                 ridge = _RIDGE * subset[_PRODUCT_MOMENTS[moment, moment]] * inverse_variance
                 shift = min(((values[grid] - values[MIXTURE]) / (1 + ridge)) ** 2, 2)

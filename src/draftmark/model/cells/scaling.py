@@ -33,7 +33,9 @@ from draftmark.model.cells.small_keys import (
     PassRate,
     add_small_keys,
     compute_attribution_error,
+    compute_concentration_variance,
     compute_excess_variance,
+    measure_key_distances,
 )
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
 from draftmark.model.cells.time_groups import ROWS, WHOLE_SHARE
@@ -49,7 +51,7 @@ from draftmark.model.simd.lanes import (
     compile_kernel,
 )
 from draftmark.model.simd.structs import borrow_struct, keep_alive
-from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, pack_flags
+from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, get_lane, pack_flags
 from draftmark.model.simd.vectors import (
     allocate_uninitialized_vectors,
     allocate_vectors,
@@ -227,7 +229,10 @@ def _scale_keys(
                 continue
             if has_profile and (position < calibration_limits[0] or row_count * rates.share >= calibration_limits[1]):
                 pass_counts[position] = row_count * rates.share
-            elif is_batched:
+                continue
+            distance = get_lane(measure_key_distances(request, tier, keys[: position + 1], position), 0)
+            rates = KeyRates(*rates[:-1], distance)  # type: ignore[call-arg]
+            if is_batched:
                 _append_key(key, key_groups[np.uint64(position)], rates, lane, batch)
                 lane = (lane + 1) % LANE_COUNT
                 if not lane:
@@ -267,7 +272,9 @@ def _add_batch(
 
 @compile_inline
 def _read_rates(values: np.ndarray) -> KeyRates:
-    return KeyRates(values[0], values[1], values[2], values[3], values[4], values[5], values[6], values[7], values[8])
+    return KeyRates(
+        values[0], values[1], values[2], values[3], values[4], values[5], values[6], values[7], values[8], values[9]
+    )
 
 
 @compile_inline
@@ -301,7 +308,7 @@ def _compute_key_rates(
     passing, (mean, variance) = values[MOMENT_COUNT:], compute_mean_and_variance(values)
     valid_share = min(abs(values[VALID]) + TINY, 1)
     if len(request.filters.columns) == 1:
-        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance)
+        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance, 0.0)
     share, min_share, max_passing, max_failing = min(abs(passing[COUNT]), 1), 1.0, np.inf, 0.0
     for index in range(1, len(request.filters.columns) * has_profile):
         clear_overall(overall)
@@ -329,6 +336,7 @@ def _compute_key_rates(
         variance,
         passing_mean,
         passing_variance,
+        0.0,
     )
 
 
@@ -343,9 +351,8 @@ def _compute_pass_rate(request: Request, rates: KeyRates, group: int, work: _Wor
     share = follow_share(rates.share, work.table_rates[group])
     residual = share * (1 - share) + _MIN_RESIDUAL
     dependence = constants.key_dependence**2 * work.dependences[group] * residual
-    # An interval must hold if its group has rows. Given one passing row, the key's expected share rises by this much.
-    rise = work.correlations[group] * (1 - share)
-    dependence = max(dependence, request.group_ratio * (constants.concentration * rise) ** 2)
+    dependence = max(dependence, compute_concentration_variance(request, work.correlations[group], share))
+    dependence = max(dependence, compute_concentration_variance(request, rates.distance, 0.0))
     squared_bias = (constants.table_trend * (share - rates.share)) ** 2
     squared_bias += request.persistence * dependence
     dependence *= 1 - request.persistence

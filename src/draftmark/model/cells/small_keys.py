@@ -22,8 +22,8 @@ from draftmark.model.cells.time_groups import ROWS
 from draftmark.model.cells.time_slices import Totals, compute_rounding_variance, compute_shared_variation
 from draftmark.model.format.model import SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline
-from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, gather_vector
-from draftmark.model.simd.vectors import convert_like
+from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, enumerate_lanes, gather_vector
+from draftmark.model.simd.vectors import Vector, convert_like
 
 _EXCESS_CHI_SQUARE = 5
 
@@ -40,6 +40,7 @@ class KeyRates(NamedTuple):
     variance: float
     passing_mean: float
     passing_variance: float
+    distance: float  # From `measure_key_distances`.
 
 
 class PassRate(NamedTuple):
@@ -81,17 +82,54 @@ def _gather_totals(
     marginals, weights = request.marginals, request.filters.weights
     row_count = gather_vector(marginals.row_counts, 0, 1, keys, first)
     valid_count = total = rounding_variance = convert_like(0.0, row_count)
-    if has_totals and is_exact:
-        values, key_count = request.exact_totals, request.exact_totals.shape[1]
-        valid_count = gather_vector(values, weights[VALID] * key_count, 1, keys, first)
-        total = gather_vector(values, weights[SUM] * key_count, 1, keys, first)
-    elif has_totals:
-        valid_count = gather_vector(marginals.totals, locate_values(tier, TOTALS, 0, weights[VALID], 0), 1, keys, first)
-        total = gather_vector(marginals.totals, locate_values(tier, TOTALS, 0, weights[SUM], 0), 1, keys, first)
+    if has_totals:
+        valid_count = _gather_weight(request, tier, keys, first, weights[VALID])
+        total = _gather_weight(request, tier, keys, first, weights[SUM])
+    if has_totals and not is_exact:
         deviations = marginals.rounding_deviations
         deviation = gather_vector(deviations, weights[SUM], deviations.shape[1], keys, first)
         rounding_variance = compute_rounding_variance(request, deviation) * row_count
     return Totals(int(has_totals), row_count, valid_count, total, rounding_variance)
+
+
+@compile_inline
+def _gather_weight(request: Request, tier: Record, keys: np.ndarray, first: int, weight: int) -> Vector:
+    """Return the sums of `weight` over all time for the `keys` from the position `first` on, or 0 without totals."""
+    if tier.first_key < request.exact_totals.shape[1]:
+        return gather_vector(request.exact_totals, weight * request.exact_totals.shape[1], 1, keys, first)
+    total, bucket_count = 0.0 * enumerate_lanes(), tier.bucket_counts[TOTALS]
+    for bucket in range(bucket_count):
+        offset = locate_values(tier, TOTALS, 0, weight, bucket)
+        total += gather_vector(request.marginals.totals, offset, bucket_count, keys, first)
+    return total
+
+
+@compile_inline
+def measure_key_distances(request: Request, tier: Record, keys: np.ndarray, first: int) -> Vector:
+    """Return how far the totals of the `keys` from `first` on show them to differ from the table in a filtered column.
+
+    That is the squared standardized distance of their means beyond noise, up to 1.
+    """
+    distance = 0.0 * enumerate_lanes()
+    for index, weights in enumerate(request.filters.column_weights):
+        if weights[SUM]:
+            (mean, variance), count = (
+                request.filters.column_moments[index],
+                _gather_weight(request, tier, keys, first, weights[VALID]),
+            )
+            square = (_gather_weight(request, tier, keys, first, weights[SUM]) - count * mean) ** 2 / (variance + TINY)
+            distance = max(distance, (square - _EXCESS_CHI_SQUARE * count) / max(count, 1) ** 2)
+    return min(distance, 1)
+
+
+@compile_inline
+def compute_concentration_variance(request: Request, correlation: float, share: float) -> float:
+    """Return the least variance of a key's passing `share`, if the outcomes of its rows have this `correlation`.
+
+    An interval must hold if its group has rows. One passing row raises the expected share by `rise`.
+    """
+    rise = correlation * (1 - share)
+    return request.group_ratio * (request.constants.concentration * rise) ** 2
 
 
 @compile_inline
@@ -159,6 +197,8 @@ def add_small_keys(
         add_estimate(group, (count, valid_count, total, valid_count * variance + total * mean), request.sample_weight)
         add_triple(group.lows, (lows[0], lows[1], scale * lows[2]))
         add_triple(group.highs, (highs[0], highs[1], scale * highs[2]))
+        own_variance = compute_concentration_variance(request, measure_key_distances(request, tier, keys, first), 0.0)
+        own_bias = time_share * math.sqrt(max(own_variance - pass_rate.dependence - pass_rate.squared_bias, 0))
         count_variance = row_count * (noise + row_count * dependence) + row_weight
         rows = row_count * (noise + row_count * mean_dependence) + row_weight
         mean_variance = rows * valid_share * variance
@@ -168,7 +208,9 @@ def add_small_keys(
         mean_variance += (1 - request.persistence) * attribution_square
         total_bias = math.sqrt((row_count * mean_bias) ** 2 + request.persistence * attribution_square)
         sum_variance = mean_variance + count_variance * row_mean**2 + rows * row_mean * (mean - row_mean)
-        biases = row_count * count_bias, row_count * count_bias * abs(row_mean) + total_bias, total_bias
+        moved_count = row_count * math.sqrt(count_bias**2 + own_bias**2)
+        total_bias += row_count * own_bias * math.sqrt(valid_share * variance)
+        biases = moved_count, moved_count * abs(row_mean) + total_bias, total_bias
         variances = count_variance, sum_variance, mean_variance
         add_errors(group, mean, variances, biases)
         add_lanes_to_records(group, 0, 3, groups, scratch)

@@ -104,6 +104,5 @@ def find_contenders(
     leaders = (estimates >= select_largest(estimates, np.ones(len(lows), np.bool_), top_count) - 1).nonzero()[0]
     lows = lows.take(leaders)
     threshold = min(threshold, np.minimum(lows, lows * is_certain.take(leaders)).min())
-    highs = highs + _CONTENDER_MARGIN * (highs - estimates)  # A radius depends on the groups that share evidence.
     is_contender = highs >= threshold - _CONTENDER_MARGIN * abs(threshold) - 2  # Integer bounds round outward.
     return (is_contender.reshape(-1, time_group_count).any(1) if time_group_count > 1 else is_contender).nonzero()[0]

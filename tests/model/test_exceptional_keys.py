@@ -1,0 +1,50 @@
+"""Keys whose own stored sums contradict the table's rates, or are too coarse for the answer."""
+
+import numpy as np
+import pyarrow as pa
+
+from tests.model.awkward_tables import convert_hours
+from tests.model.joined_tables import JoinedTable
+from tests.model.model_helpers import encode_text
+
+ROW_COUNT = 1_000_000
+
+
+def create_table(random, lanes, **columns):
+    times = convert_hours(np.sort(random.uniform(0, 240, ROW_COUNT)))
+    return JoinedTable("settled", {"ts": times, "lane": lanes} | columns, ["lane"])
+
+
+def test_count_of_rare_nulls_under_a_second_filter():
+    random = np.random.default_rng(1)
+    lanes = random.integers(0, 10, ROW_COUNT)
+    columns = {
+        f"x{index}": pa.array(random.lognormal(2 + lanes % 3, 0.8), mask=random.random(ROW_COUNT) < share)
+        for index, share in enumerate((0.004, 0.007, 0.01, 0.02))
+    }
+    statuses = encode_text(random.choice(3, ROW_COUNT, p=[0.6, 0.35, 0.05]))
+    table = create_table(random, lanes, status=statuses, **columns)
+    table.assert_coverage(
+        *(f"SELECT COUNT(*), lane FROM events WHERE {name} IS NULL AND status = '0' GROUP BY 2" for name in columns)
+    )
+
+
+def test_few_rare_keys_have_all_passing_rows():
+    random = np.random.default_rng(1)
+    lanes = (9000 * random.random(ROW_COUNT) ** 3).astype(np.int64)
+    costs = np.where((lanes >= 3000) & (lanes % 200 == 0), 3000, 200) * random.lognormal(0, 0.3, ROW_COUNT)
+    table = create_table(random, lanes, cost=costs, weight=random.random(ROW_COUNT))
+    for aggregate in ("COUNT(*)", "SUM(cost)", "SUM(weight)"):
+        table.assert_coverage(f"SELECT {aggregate}, lane FROM events WHERE cost > 1000 GROUP BY 2")
+
+
+def test_measure_that_is_constant_in_each_key_under_a_rare_filter():
+    """Rare long lanes have the largest refunds, so the table's mean distance changes steeply within the first bin."""
+    random = np.random.default_rng(1)
+    lanes = (1000 * random.random(ROW_COUNT) ** 4).astype(np.int64)
+    distances = random.lognormal(6, 0.5, 1000)[lanes] * np.where((lanes > 100) & (lanes % 5 == 0), 20, 1)
+    signs = np.where(random.random(ROW_COUNT) < 0.004, -1, 1)
+    columns = {f"x{index}": random.random(ROW_COUNT) for index in range(8)}
+    revenues = signs * distances * random.lognormal(0, 1, ROW_COUNT)
+    table = create_table(random, lanes, distance=distances, revenue=revenues, **columns)
+    table.assert_coverage("SELECT AVG(distance), lane FROM events WHERE revenue < 0 AND lane < 30 GROUP BY 2")
