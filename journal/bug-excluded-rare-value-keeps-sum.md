@@ -18,6 +18,6 @@ at least that of the column's exact bins.
 
 **Cost.** Such queries read more keys and are wider: on the test's table, ±3.7% by day against ±0.4% for an ordinary carrier. On
 seed 71 (settled, 8 hosts, 1M to 2M rows), the certified share of large cells did not change on `freight`, `shipments_3` or
-`cdn_requests`. That of all cells fell by 0.4 points on `cdn_requests`. These figures precede the floor on the variance.
+`cdn_requests`. That of all cells fell by 0.4 points on `cdn_requests`.
 
 **Test.** `tests/model/test_shared_bins.py`.

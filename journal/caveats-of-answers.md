@@ -10,7 +10,7 @@ Each entry says whether the caveat still admits a wrong answer under default set
 | X29: seven standard deviations | Neither use is a certain claim. A sampled percentile always has width. The limit of a rounded sum only clips an interval, which keeps its width; proofs use the count's limits times the values' range instead, and pruning uses exact totals. The worst case of the dither grows with the rows, not with their root, so using it for the clip would widen small groups and prove nothing more. |
 | X30: top identifiers from a sample | No proof is possible without a total for each identifier. The selection [holds at the stated confidence](bug-top-identifiers-omit-leader.md), or `max_error_met` is false. A query that combines those rows now needs a scan. |
 | X31: audits | They only widen later answers, and no interval or claim relies on them. Checking each answer is the scan that the models replace. Unlisted groups are excluded by hard limits, which the sweep checks. |
-| X32: double precision | The result is within a double's rounding, and its Arrow type says so. `floor` of a quotient of over 16 digits can differ by one because PostgreSQL rounds it first: for (2⁶² + 1) / 2 as a group key, Draftmark gives the mathematical 2⁶¹ and PostgreSQL 2⁶¹ + 1. |
+| X32: double precision | The result is within a double's rounding, and its Arrow type says so. `floor` of an average of 2⁶² + 1.5 is the mathematical 2⁶² + 1, where PostgreSQL rounds first and gives one more. |
 | X32: overflow is no error | The answer is the mathematical value, where PostgreSQL has none. Raising the error needs each row, and so a scan. |
 | X32: `VARCHAR(n)` | Text is stored whole, and a cast to `varchar(n)` is refused, so no answer differs from the inserted rows. Enforcing it would refuse rows that 0.3.0 accepts. |
 | X33: semantics changed in 0.3.0 | Today's results are PostgreSQL's. A statement does not say which version it was written for, so an error would refuse valid SQL. |
@@ -26,6 +26,6 @@ Each entry says whether the caveat still admits a wrong answer under default set
 
 ## Ties of floats
 
-The sweep reports seeds 7037, 8024 and 8107: a rank or comparison of averages of one repeated float. The scan and the models add in
+The sweep reports seeds 7037, 8024, 8107 and 9403: a rank or comparison of averages of one repeated float. The scan and the models add in
 different orders, so one gives 2020.1 and the other 2020.1000000000001. Neither is the better value, and PostgreSQL's sums depend
 on their order too. Widening every float total would end the exact answers of small tables.

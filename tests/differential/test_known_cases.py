@@ -45,6 +45,7 @@ def table(databases):
         r"SELECT count(*) FROM cases WHERE s || '\' LIKE '%%\\'",
         r"SELECT E'\v\\v\x4\v1\b', '\v', count(*) FROM cases",
         "SELECT CASE WHEN n > 0 THEN -117440512 ELSE 1 / 3.0 END * 10000000000000000000 FROM cases LIMIT 9",
+        "SELECT floor(wide::numeric / 2), floor(price / 4), floor(n / 0.3), count(*) FROM cases GROUP BY 1, 2, 3",
         "SELECT flag, day, count(*) FROM cases WHERE flag = 't' GROUP BY 1, 2",
         "SELECT 100 * sum(CASE WHEN flag THEN 1 ELSE 0 END) / count(flag), sum(n) / 3 FROM cases",
         "SELECT count(*) FILTER (WHERE r = 1.1::real), count(*) FILTER (WHERE r = 1.1) FROM cases",

@@ -115,6 +115,7 @@ class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
     origin: int | float = 0
     is_truncated: bool = False
     scale: int | float = 1
+    expression: RowExpression | None = None  # The same label from a NUMERIC quotient, which SQL rounds to 16+ digits.
 
 
 class ComputedKey(msgspec.Struct, frozen=True, tag=True):

@@ -9,6 +9,7 @@ from draftmark.sql.evaluation.time_buckets import check_bucket_count, compute_ti
 from draftmark.sql.planning.computed_keys import compute_key_edges, compute_key_labels
 
 _INT64_MAX = 2**63 - 1
+_QUOTIENT_ROUNDING_SHARE = 1e-15  # Exceeds the relative rounding error of a NUMERIC quotient.
 
 
 def _compute_numeric_labels(key: NumericBucketKey, values: np.ndarray) -> np.ndarray:
@@ -23,6 +24,10 @@ def _compute_numeric_labels(key: NumericBucketKey, values: np.ndarray) -> np.nda
         return np.floor((values.astype(np.float64, copy=False) * key.scale - key.origin) / key.width).astype(np.int64)
     distances = values * key.scale - key.origin
     quotients = distances // key.width
+    if key.expression and (max_gap := _QUOTIENT_ROUNDING_SHARE * max(key.width, *map(abs, extremes))) >= 1:
+        gaps = (key.width - distances % key.width) % key.width
+        if len(indices := np.flatnonzero((gaps > 0) & (gaps <= max_gap))):  # These may round up to the next bucket.
+            quotients[indices] = compute_key_labels(ComputedKey(key.column, key.expression, True), values[indices])
     return quotients + ((distances < 0) & (quotients * key.width != distances)) if key.is_truncated else quotients
 
 

@@ -161,6 +161,8 @@ def _resolve_bucket_call(call: Call) -> tuple[GroupKey, Expression] | None:
         return None if key is None else (key, Slot(0, call.type))
     if call.name == "floor":
         resolved = _resolve_quotient(operand, is_truncated=False)
+        if resolved and isinstance(resolved[0], NumericBucketKey) and operand.type is SqlType.NUMERIC:
+            resolved = replace(resolved[0], expression=encode_expression(build_cast(call, SqlType.BIGINT))), resolved[1]
         return resolved and (resolved[0], build_cast(resolved[1], call.type))
     if call.name == "/" and call.type in INTEGER_LIMITS and type(divisor := call.arguments[1]) is Constant:
         operands = (build_cast(operand, SqlType.NUMERIC), build_cast(divisor, SqlType.NUMERIC))
