@@ -1,19 +1,48 @@
 # A node can exceed its memory
 
-**Found by** a reading of this journal and of the code (known bug 5.10).
+**Found by** a reading of this journal and of the code (known bug 5.10), and the independent test of backups.
 
-**Symptoms.** Under systemd's `MemoryMax`, mergers sized their work for the whole host. On a large host, 14M rows with
-four group columns of 2.5M values took 4.0 GB.
+**Symptoms.** Under systemd's `MemoryMax`, mergers sized their work for the whole host. A table with 150 added columns, or
+with millions of group values, took a node to 4 GB.
 
-**Cause of the first.** Only the root cgroup's limit was read, which is the process's own only in a container.
+| Cause | Fix |
+|---|---|
+| Only the root cgroup's limit was read. | The smallest limit of the process's cgroup and its ancestors applies. |
+| A report summed a whole tier in float64, 600 MB for the wide table. | It sums one slice at a time. In one process, the peak fell from 3,195 to 2,438 MiB, with the same model bytes, in 216 s for 207 s. |
+| Its row buffer followed the model's size alone. | It takes at most 60 MB and an eighth of the available memory. |
+| Chunks were limited by rows, and a purge decoded its condition's columns for a whole segment. An added column takes no stored bytes, but 8 a row once decoded. | Both read at most 8M values at a time. |
+| The key limit counted a text of 4,000 bytes as one key, so dictionaries could pass Arrow's 32-bit offsets. | A text counts once per 128 bytes. |
+| First-level tasks took no memory slot, and neither keys nor an extended window made a task large. | They count. First-level tasks have memory slots of their own, since deltas would pile up behind a long job. That changes nothing for them on a host with one training slot. |
 
-**Fix.** The smallest limit of the process's cgroup and its ancestors applies.
+The fullest node's peak in MiB, from one run each. "4 GiB" means that each process was told that its host had 4 GiB and four
+cores; no limit was enforced.
 
-**Still open.** Urgent training tasks skip the memory slot, so they can run beside a large report. That has not been
-reproduced as a crash; `tests/views/test_training_memory.py` shows it as an expected failure. With the slot, they would
-wait for long jobs while deltas pile up. The table with four group columns is not fixed either, nor is a peak of 3.7 GB,
-probably in training, for 6M rows with 150 added columns.
+| Case | Large host, before | After | 4 GiB, before | After |
+|---|---|---|---|---|
+| 6M rows with 150 added columns, `OPTIMIZE` | 4,447 | 3,311 | | 3,275 |
+| Its restore | 2,557 | 1,521 | | 1,797 |
+| Its `OPTIMIZE` beside inserts | | | | 3,750; 3,559 with the limit on the row buffer |
+| 14M rows, four group columns of 2.5M values | 3,243 | 3,353 | 1,743 | 1,903 |
+| 560,000 group values of 4,000 bytes | | 5,526 | | 2,780 |
 
-**Cost.** None.
+The key limit follows the host's memory, so the last two tables take more only where there is more. The gateway peaked at
+3,696 MiB in the last case, and at 9,265 MiB on the large host.
 
-**Test.** `tests/controller/test_host_memory.py`.
+**Still open.**
+
+- No budget covers the sum of mergers, reports and deltas, and a merger reserves nothing for its keys. The key limit is that
+  of the controller's host, and a rebuild does not know its keys in advance. Making first-level tasks wait for memory was
+  rejected, as a long job would then stop them.
+- A Parquet segment of an old version, and one unflushed block, are still decoded whole.
+- A shard's manifest has 16 bytes for each tick in which a table got rows: 0.7 MB a day at a tick every 2 s, until retention
+  drops them. The counts cannot be merged, since any tick can bound a window or an `as_of`. They belong in the segment files,
+  which needs a new format and was not attempted.
+
+**Cost.** A table with over 1 GB of distinct long group values, or 370 MB on a host of 4 GiB, is coarsened. A host with little
+free memory makes more passes over a large report.
+
+**Tests.** `tests/controller/test_host_memory.py`, `tests/views/test_training_memory.py`,
+`test_report_allocates_the_sums_of_one_slice_at_a_time`, `test_chunks_of_a_widened_table_are_bounded_in_bytes`,
+`test_purge_decodes_the_columns_of_its_condition_in_chunks` and
+`test_long_group_values_count_toward_the_key_limit_by_their_bytes`. The merger's reservation and the manifest each have an
+expected failure.

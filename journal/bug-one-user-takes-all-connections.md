@@ -13,7 +13,7 @@ unauthenticated one of the address that has the most. A shorter timeout would no
 `FairQueue` that is full now displaces the newest work of its longest share.
 
 On a real gateway, the administrator was refused beside 9,000 idle HTTP connections, 9,000 of one user, or 4,600 idle
-PostgreSQL connections, and now is served. The full password queue was reproduced only in its test.
+PostgreSQL connections, and now is served. So is a sign-in behind 1,500 wrong passwords of five other users.
 
 **Cost.** One user has at most 3,584 sessions and 7,168 HTTP connections on a gateway. Two users together can still fill a
 limit, and wrong passwords can still delay the first HTTP sign-in of the user that they name.

@@ -16,7 +16,7 @@ be discarded does not read meanwhile.
 
 Lowering aiohttp's two limits cannot do that: 32 headers of 4 KiB would already refuse browsers with cookies, and still
 allow 4 GiB. Counting through public interfaces fails too, because a handler starts some loop iterations after its
-headers arrive. So `HttpConnection` reads two private attributes of aiohttp, and CI tests it at the lowest and the
+headers arrive. So `HttpConnection` uses private attributes of aiohttp, and CI tests it at the lowest and the
 pinned version.
 
 **Cost.** Longer passwords and larger headers are refused.

@@ -3,11 +3,15 @@
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
 
+import pytest
+
 from draftmark.controller.host_memory import HostMemory
 from draftmark.controller.model_messages import TrainingQueue
+from draftmark.model.training import reports
 from draftmark.node import piece_collector, shard_trainer
+from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.shard_trainer import ShardTrainer
-from tests.views.harness import TIMEOUT_S, run_scenario
+from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
 
 
 def test_first_level_task_of_a_large_window_takes_a_memory_slot(tmp_path, monkeypatch):
@@ -51,3 +55,42 @@ def test_many_keys_need_a_memory_slot_that_no_long_job_holds(tmp_path, monkeypat
         await asyncio.wait_for(has_memory_slot.wait(), TIMEOUT_S)
 
     run_scenario(tmp_path, scenario)
+
+
+def test_report_buffers_fewer_rows_on_a_host_without_free_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(shard_trainer, "read_host_memory", lambda: HostMemory(4 << 30, 0))
+    sizes_bytes, create_buffer = [], reports.RowBuffer
+
+    def record_size(structure, family_count, max_bytes, max_batch_size):
+        sizes_bytes.append(max_bytes)
+        return create_buffer(structure, family_count, max_bytes, max_batch_size)
+
+    monkeypatch.setattr(reports, "RowBuffer", record_size)
+
+    async def scenario(cluster):
+        await cluster.insert_rows(await cluster.create_table(), 60_000)
+        await wait_until(lambda: asyncio.sleep(0, sizes_bytes))
+
+    run_scenario(tmp_path, scenario)
+    assert set(sizes_bytes) == {reports._MIN_PASS_BYTES}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merger reserves no memory for its keys")
+def test_merger_reserves_memory_for_the_window_that_it_builds(tmp_path, monkeypatch):
+    sizes_bytes, compute = [], ModelBuilder._compute
+
+    async def record_sizes(builder, request, function, *arguments):
+        result = await compute(builder, request, function, *arguments)
+        if getattr(function, "__name__", "") == "build_model":
+            sizes_bytes.append((builder._reserved_bytes, len(result)))
+        return result
+
+    monkeypatch.setattr(ModelBuilder, "_compute", record_sizes)
+
+    async def scenario(cluster):
+        await cluster.insert_rows(await cluster.create_table(), 60_000, lane_count=10**18)
+        await wait_until(lambda: asyncio.sleep(0, sizes_bytes))
+
+    run_scenario(tmp_path, scenario, node_count=1)
+    reserved_bytes, model_bytes = sizes_bytes[0]
+    assert reserved_bytes >= 8 * model_bytes

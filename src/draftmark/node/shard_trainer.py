@@ -165,7 +165,8 @@ class ShardTrainer:
                 return b""
 
             async def train_rows() -> bytes:
-                train = functools.partial(answer_request, request.message, seed=secrets.randbits(63))
+                seed, available_bytes = secrets.randbits(63), read_host_memory().available_bytes
+                train = functools.partial(answer_request, request.message, seed=seed, available_bytes=available_bytes)
                 return await asyncio.get_running_loop().run_in_executor(
                     self._executors[request.queue], _model_rows, train, pipe
                 )

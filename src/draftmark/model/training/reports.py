@@ -1,6 +1,7 @@
 """The second message of a host: every additive parameter of its rows."""
 
 import functools
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -36,8 +37,9 @@ from draftmark.schema import TableSchema
 COMBINED_ROUNDING_SHARE = 0.125
 
 # Each pass over the pending rows visits every block, and keeps it in memory for the next pass. A larger model therefore
-# gets larger passes.
+# gets larger passes, if the host has the memory.
 _MIN_PASS_BYTES, _PASS_BYTES_PER_GRID_VALUE = 60_000_000, 5
+_PASS_MEMORY_SHARE = 1 / 8  # Of the available memory, which the blocks and other tasks need too.
 
 
 @dataclass
@@ -107,12 +109,13 @@ def _merge_fine_bins(first: FineBins, second: FineBins) -> FineBins:
 class RowSummer:
     """Sums a host's rows. Its memory is bounded by the size of the model, whatever their number."""
 
-    def __init__(self, schema: TableSchema, plan: Plan) -> None:
+    def __init__(self, schema: TableSchema, plan: Plan, available_bytes: float = math.inf) -> None:
         self._schema, self._plan, encoding = schema, plan, plan.structure.encoding
         self._encoder, self._totals = RowEncoder(encoding), BlockTotals(plan)
         self._row_count = 0
         value_count = sum(count_grid_values(family.tiers).sum() for family in plan.families)
-        pass_bytes = int(_MIN_PASS_BYTES + _PASS_BYTES_PER_GRID_VALUE * value_count)
+        extra_bytes = min(_PASS_BYTES_PER_GRID_VALUE * value_count, _PASS_MEMORY_SHARE * available_bytes)
+        pass_bytes = _MIN_PASS_BYTES + max(int(extra_bytes), 0)
         self._buffer = RowBuffer(plan.structure, len(plan.families), pass_bytes, get_max_batch_size(schema))
         self.statistics = self._encoder.statistics
         self.column_summaries: list[ColumnSummary] = []
@@ -150,9 +153,12 @@ class RowSummer:
         return BlockLayout(self._plan, self.statistics[-1].counts).sum_slices(self._buffer)
 
 
-def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int) -> Report:
+def report_rows(
+    schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int, available_bytes: float = math.inf
+) -> Report:
     """`chunks` must be rows that the plan's summaries described. Rounding errors cancel only if `seed` differs."""
-    summer, rollup_builder, outliers = RowSummer(schema, plan), RollupBuilder(plan.rollups), list[pa.Table]()
+    summer = RowSummer(schema, plan, available_bytes)
+    rollup_builder, outliers = RollupBuilder(plan.rollups), list[pa.Table]()
     for batch in iterate_batches(schema, remove_outliers(chunks, plan.outlier_limits, outliers)):
         summer.add_batch(batch)
         rollup_builder.add_batch(batch)

@@ -10,6 +10,7 @@ checkpoint of the preceding window adds the rows to that window, if they fit its
 """
 
 import logging
+import math
 import threading
 from collections.abc import Iterable, Sequence
 
@@ -43,12 +44,12 @@ class ReportRequest(msgspec.Struct, tag=True):
     plan: Plan
 
 
-def answer_request(message: bytes, chunks: Iterable[pa.Table], seed: int) -> bytes:
+def answer_request(message: bytes, chunks: Iterable[pa.Table], seed: int, available_bytes: float = math.inf) -> bytes:
     """Return a host's summary or report of `chunks`, which have at least one row. `seed` must differ between hosts."""
     request, _ = decompress_message(message, SummaryRequest | ReportRequest, is_writable=True)
     if isinstance(request, SummaryRequest):
         return compress_message(summarize_rows(request.schema, request.limits, chunks, seed))
-    return compress_message(report_rows(request.schema, request.plan, chunks, seed))
+    return compress_message(report_rows(request.schema, request.plan, chunks, seed, available_bytes))
 
 
 def split_answer(message: bytes, answer: bytes) -> list[bytes]:
