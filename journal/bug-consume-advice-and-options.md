@@ -11,3 +11,6 @@
 **Cost.** A command with credentials in `--schema-registry` must move the URL to the variable.
 
 **Test.** The tests of later timestamps, truncation, exclusions and passwords in `tests/client/test_consume.py`.
+
+The independent test of clients found that the advice skipped a reserved batch, and that the exclusion can stop a restarted
+consumer: see [its report](bug-consume-exits-at-broker-restart.md).

@@ -21,3 +21,6 @@ A NULL partition that 0.3.0 loaded has no record either, so that refusal stays, 
 
 **Test.** The tests of moved files, concurrent loads and NULL partitions in `tests/client/test_commands.py`;
 `test_recreated_topic_with_old_timestamps_is_refused` in `tests/client/test_consume.py`.
+
+The independent test of clients reran 28 kinds of files after 0.3.0 without a duplicate, and found
+[an exit at a broker's restart](bug-consume-exits-at-broker-restart.md) and [further repeated files](bug-files-stored-again.md).

@@ -17,3 +17,5 @@
 
 **Test.** `tests/loading/test_unchanged_values.py`, `tests/loading/test_paths.py`, and
 `test_inserted_objects_are_unchanged_or_refused` in `tests/client/test_client.py`.
+
+The independent test of clients found [further Python columns](bug-insert-iterates-any-column.md) whose values changed.

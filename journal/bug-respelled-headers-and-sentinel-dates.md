@@ -15,3 +15,6 @@ A dotted date no longer decided the order of another column's dates when this wa
 **Cost.** A file with such a header row needs `--repeated-headers`.
 
 **Test.** `test_value_is_exact_or_refused` and the last three tests in `tests/loading/test_unchanged_values.py`.
+
+The independent test of clients found headers with other symbols, and Unix times that the added years refused: see
+[its report](bug-insert-iterates-any-column.md).

@@ -11,3 +11,5 @@
 **Cost.** The live files of such a table take one command each.
 
 **Test.** `test_glob_that_the_shell_expanded_is_refused_in_a_table_with_a_log` in `tests/loading/test_paths.py`.
+
+The independent test of clients found that such a glob also [loaded uncommitted files](bug-files-stored-again.md).

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 import uuid
+from collections import deque
 from contextlib import contextmanager
 from datetime import date, datetime
 from decimal import Decimal
@@ -228,6 +229,15 @@ CATEGORIES = [[f"{prefix}{n:02}" for n in range(100)] for prefix in "ab"]
         ("TEXT", {"x": [[("a", "b")], [("a", "b", "c"), ()], {b"a"}]}, ['[["a","b"]]', '[["a","b","c"],[]]', '["a"]']),
         ("TEXT", {"x": np.ma.array(["a", "b"], object, mask=[False, True])}, ["a", None]),
         ("TIMESTAMP", pd.DataFrame({"x": [TIME.date(), TIME]}), [datetime(2027, 1, 2), TIME]),
+        ("TIMESTAMP", pd.DataFrame({"x": pd.Categorical([TIME.date(), TIME])}), [datetime(2027, 1, 2), TIME]),
+        ("TIMESTAMP", {"x": deque([TIME.date(), TIME])}, [datetime(2027, 1, 2), TIME]),
+        ("BIGINT", pd.DataFrame({"x": [10, 20]}).to_dict(), "sequence of values, got dict"),
+        ("TEXT", {"x": "abc"}, "sequence of values, got str"),
+        ("BIGINT", {"x": b"12"}, "sequence of values, got bytes"),
+        ("TEXT", {"x": np.array([b"a\0b"])}, ["\\x610062"]),
+        ("TEXT", {"x": np.array(["a\0b"])}, "NUL"),
+        ("TEXT", {"x": [{8, 1}]}, ["[1,8]"]),
+        ("FLOAT8", {"x": [np.float16(0.5), 2]}, [0.5, 2.0]),
         ("TIMESTAMP", pd.DataFrame({"x": [TIME, 1_799_000_000]}), "datetime, int are mixed"),
         ("DATE", pd.DataFrame({"x": pd.to_datetime([SUMMER_DAY]).tz_localize("Europe/Berlin")}), [SUMMER_DAY]),
         ("DATE", pd.DataFrame({"x": OFFSET_TIMES}), [TIME.date(), SUMMER_DAY]),

@@ -286,20 +286,21 @@ def test_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, 
     assert "version 0.2.0 has loaded" in run_command("load", "load_upgrade", path, exit_code=1).stderr
 
 
-def test_moved_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, tmp_path):
-    async def remove_map_tick(table_id):
-        directory = ClusterDirectory(cluster.directory)
-        async with open_admin_context(directory.get_admin_config(directory.read_layout())) as context:
-            record = json.loads((await context.coordinator.read_entry(key := f"routing/{table_id}/0")).value)
-            del record["created_tick"]
-            await context.coordinator.commit_transaction({}, {key: json.dumps(record).encode()})
+async def remove_map_tick(cluster, table_id):
+    directory = ClusterDirectory(cluster.directory)
+    async with open_admin_context(directory.get_admin_config(directory.read_layout())) as context:
+        record = json.loads((await context.coordinator.read_entry(key := f"routing/{table_id}/0")).value)
+        del record["created_tick"]
+        await context.coordinator.commit_transaction({}, {key: json.dumps(record).encode()})
 
+
+def test_moved_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, tmp_path):
     name, row = "load_moved_upgrade", {"at": "2027-01-13T01:02:03.5+01:00", "s": "it's\\", "x": "-1", "y": "1e-7"}
     (path := write_partitioned_file(tmp_path)).write_text(f"at,s,x,y\n{','.join(row.values())}\n")
     run_command("sql", f"CREATE TABLE {name} (at TIMESTAMPTZ, s TEXT, x BIGINT, y FLOAT8, region TEXT, year BIGINT)")
     with connect(cluster.gateways[0].http_url, cluster.token) as client:
         client.insert(name, pa.Table.from_pylist([row]))
-        asyncio.run(remove_map_tick(client.get_table(name).table_id))
+        asyncio.run(remove_map_tick(cluster, client.get_table(name).table_id))
     assert "version 0.2.0 may have loaded" in run_command("load", name, path, exit_code=1).stderr
     assert "Loaded 1 rows" in run_command("load", "--load-id", "new", name, path).stdout
     path.write_text(path.read_text().replace("1e-7", "2e-7"))
@@ -335,3 +336,79 @@ def test_file_is_recognized_after_its_table_became_wide(run_command, monkeypatch
     run_command("load", "load_wide", "-", standard_input="c0\n1\n2\n")
     run_command("sql", "ALTER TABLE load_wide ADD COLUMN z BIGINT")
     assert "skipped 2 of 2 rows" in run_command("load", "load_wide", "-", standard_input="c0\n1\n2\n").stdout
+
+
+@pytest.mark.parametrize(("index", "field", "old_value"), [(0, '"NA"', None), (1, '" a "', "a"), (2, b"a\1", "a\1")])
+def test_file_that_version_0_2_read_differently_is_not_stored_again(
+    run_command, cluster, tmp_path, index, field, old_value
+):
+    name, path = f"load_old_reading_{index}", tmp_path / "rows"
+    if isinstance(field, bytes):
+        pyarrow.parquet.write_table(pa.table({"x": [1], "s": [field]}), path)
+    else:
+        path.write_text(f"x, s\n1, {field}\n")
+    with connect(cluster.gateways[0].http_url, cluster.token) as client:
+        client.query(f"CREATE TABLE {name} (x BIGINT, s TEXT)")
+        client.insert(name, {"x": [1], "s": [old_value]})
+        asyncio.run(remove_map_tick(cluster, client.get_table(name).table_id))
+    assert "0.2.0 may have loaded" in run_command("load", "--null", "NA", name, path, exit_code=1).stderr
+
+
+def test_file_below_respelled_directories_is_not_stored_again(run_command, tmp_path):
+    def load_directories(*names, exit_code=0):
+        for name in names:
+            (tmp_path / name).mkdir(parents=True, exist_ok=True)
+            (tmp_path / name / "a.csv").write_text("x\n1\n")
+        return run_command("load", "load_respelled", *(tmp_path / name for name in names), exit_code=exit_code).stderr
+
+    run_command("sql", "CREATE TABLE load_respelled (x BIGINT, month BIGINT, day BIGINT)")
+    load_directories("month=01/day=02", "month=02/day=01", "month=01/day=", "month=/day=01")
+    assert "spelled differently" in load_directories("month=03/day=01", "month=1/day=2", exit_code=1)
+    assert "spelled differently" in load_directories("month=04/day=01", "month=4/day=1", exit_code=1)
+    load_directories("month=01/day=02")
+    run_command("sql", "ALTER TABLE load_respelled RENAME day TO d")
+    assert "spelled differently" in load_directories("month=02/d=01", exit_code=1)
+    assert read_value(run_command, "SELECT COUNT(*) FROM load_respelled", "--mode", "exact") == 4
+
+
+def test_column_type_must_agree_with_an_existing_table(run_command):
+    run_command("sql", "CREATE TABLE load_declared (zip BIGINT)")
+    arguments = "load", "--create", "load_declared", "-", "--column-type"
+    assert "already BIGINT" in run_command(*arguments, "Zip=TEXT", standard_input="zip\n00501\n", exit_code=1).stderr
+    assert "Loaded 1 rows" in run_command(*arguments, "Zip=int8", standard_input="zip\n501\n").stdout
+
+
+def test_row_of_nulls_does_not_refuse_a_new_file_in_a_table_of_version_0_2(run_command, cluster):
+    with connect(cluster.gateways[0].http_url, cluster.token) as client:
+        client.query("CREATE TABLE load_null_row (x BIGINT)")
+        client.insert("load_null_row", {"x": [1]})
+        asyncio.run(remove_map_tick(cluster, client.get_table("load_null_row").table_id))
+    assert "Loaded 2 rows" in run_command("load", "load_null_row", "-", standard_input='{"x":2}\n{"x":null}').stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 left no lasting record of its files")
+@pytest.mark.parametrize("load_id", ["", "nightly"])
+def test_file_of_version_0_2_is_known_under_its_load_id_or_without_the_first_map(run_command, cluster, load_id):
+    name = f"load_unrecorded_{load_id}"
+    with connect(cluster.gateways[0].http_url, cluster.token) as client:
+        client.query(f"CREATE TABLE {name} (x BIGINT)")
+        client.insert(name, {"x": [1]})
+        if load_id:
+            asyncio.run(remove_map_tick(cluster, client.get_table(name).table_id))
+    run_command("load", "--load-id", load_id, name, "-", standard_input="x\n1\n", exit_code=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.3.0 recorded only a file's own key")
+@pytest.mark.parametrize(("old_value", "row_count"), [("", 2), ("01", 1)])
+def test_partition_value_that_version_0_3_loaded_is_known(
+    run_command, cluster, tmp_path, monkeypatch, old_value, row_count
+):
+    name = f"load_unreserved_{row_count}"
+    run_command("sql", f"CREATE TABLE {name} (x BIGINT, month BIGINT)")
+    monkeypatch.setattr("draftmark.cli.load.reserve_partitions", lambda *_: None)
+    for value in (old_value, "1"):
+        (directory := tmp_path / f"month={value}").mkdir()
+        (directory / "a.csv").write_text("x\n1\n")
+        CliRunner().invoke(main, ["load", "--directory", str(cluster.directory), name, str(directory)])
+        monkeypatch.undo()
+    assert read_value(run_command, f"SELECT COUNT(*) FROM {name}", "--mode", "exact") == row_count

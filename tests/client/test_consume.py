@@ -26,11 +26,11 @@ from draftmark.client import connect
 from draftmark.client.kafka.avro import AvroConverter
 from draftmark.client.kafka.consumer import Subscription, TopicConsumer, format_name_prefix
 from draftmark.client.kafka.decoding import RecordDecoder
-from draftmark.client.kafka.offsets import OffsetChecker
+from draftmark.client.kafka.offsets import OffsetChecker, fetch_topic_id
 from draftmark.client.kafka.partition import Partition, PositionConflictError
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.streams import PositionChange
+from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.sql.parsing.parser import parse_statement
 from tests.gateway.session import Session, assert_error
 from tests.waiting import wait_until
@@ -314,8 +314,15 @@ def test_topic_that_was_recreated_after_a_skip_is_refused(client, table, produce
         consume_until(lambda position: position.end_offset == 3, {0: 2})
 
 
-@pytest.mark.parametrize("is_running", [False, True])
-def test_recreated_topic_with_old_timestamps_is_refused(client, table, brokers, call_mock, consume_until, is_running):
+WITHOUT_TOPIC_ID = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the brokers give no topic id")
+
+
+@pytest.mark.parametrize(
+    ("is_running", "controller_id"), [(False, 1), (True, 1), pytest.param(False, 0, marks=WITHOUT_TOPIC_ID)]
+)
+def test_recreated_topic_with_old_timestamps_is_refused(
+    client, table, brokers, call_mock, consume_until, is_running, controller_id
+):
     def produce_old_records(ids):
         writer = Producer({"bootstrap.servers": brokers})
         for index in ids:
@@ -329,6 +336,7 @@ def test_recreated_topic_with_old_timestamps_is_refused(client, table, brokers, 
             new_ids.clear()
         return position.end_offset == 3 if is_running else not new_ids
 
+    call_mock("set_controller_id", controller_id)
     new_ids = [10, 11, 12]
     produce_old_records([0, 1])
     with pytest.raises(DraftmarkError, match="was deleted and created again: its id"):
@@ -447,3 +455,73 @@ def test_exclusion_in_another_case_stores_nothing(client, table):
     with pytest.raises(DraftmarkError, match="--exclude-column"):
         store_offsets(partition, [0])
     assert partition.position.end_offset == 0
+
+
+def test_other_partitions_are_stored_while_the_controller_is_replaced(
+    client, table, producer, call_mock, consume_until, monkeypatch
+):
+    def fail_lookup(*_):
+        raise AssertionError("reloading the positions needs the leader of every partition")
+
+    def elect_controller_after_lookup(*arguments):
+        topic_id = fetch_topic_id(*arguments)
+        call_mock("set_controller_id", 1)
+        return topic_id
+
+    def remove_controller(position):
+        if position.start_offset == 1 and new_ids:
+            call_mock("set_controller_id", 0)
+            monkeypatch.setattr("draftmark.client.kafka.consumer.fetch_topic_id", elect_controller_after_lookup)
+            monkeypatch.setattr(OffsetChecker, "find_starts", fail_lookup)
+            produce_ids(producer, table, [new_ids.pop()])
+        return position.start_offset == 2
+
+    new_ids = [1]
+    produce_ids(producer, table, [0])
+    consume_until(remove_controller)
+    assert read_ids(client, table) == [0, 1]
+
+
+def test_assignment_is_repeated_until_an_error_needs_the_operator(consume_until, monkeypatch):
+    def fail_lookup(*_):
+        raise KafkaException(KafkaError(codes.pop(0)))
+
+    codes = [KafkaError._UNKNOWN_PARTITION, KafkaError._DESTROY_BROKER, KafkaError.TOPIC_AUTHORIZATION_FAILED]
+    monkeypatch.setattr(OffsetChecker, "find_starts", fail_lookup)
+    with pytest.raises(KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
+        consume_until(lambda _: False)
+
+
+def test_advice_after_a_truncation_keeps_a_batch_that_is_only_reserved(client, stream, consume_until):
+    schema, name = stream
+    client.exchange_position(schema, name, PositionChange(StreamPosition(), StreamPosition(1, 3)))
+    store_offsets(Partition(client, schema, name.removesuffix("0") + "1", DECODER, None), [0, 1])
+    with pytest.raises(DraftmarkError, match=r"--skip-to 0 1 --skip-to 1 2,.*partly stored: 0 to 1 of partition 1"):
+        consume_until(lambda _: False)
+
+
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="a new process does not know the earlier records' fields")
+def test_exclusion_of_an_optional_field_is_accepted_after_a_restart(client, table):
+    for offset, value in enumerate([b'{"id": 1, "ID": 9}', b'{"id": 2}']):
+        decoder = RecordDecoder(Notation(is_uniform=False, excluded_names=frozenset({"ID"})))
+        partition = Partition(client, client.get_table(table), "topic:0", decoder, None)
+        partition.records.append(Message(offset=offset, value=value, timestamp=(1, 1)))
+        partition.store_records(0)
+        partition.release_batch()
+    assert read_ids(client, table) == [1, 2]
+
+
+def decode_times(epoch_unit, numbers):
+    """Return the indices of the bad records."""
+    schema = parse_statement("CREATE TABLE t (at TIMESTAMP)").schema
+    decoder = RecordDecoder(Notation(is_uniform=False, epoch_unit=epoch_unit))
+    return list(decoder.decode_values(schema, [b'{"at": %d}' % number for number in numbers])[1])
+
+
+def test_unix_time_of_1978_is_not_a_compact_time_of_2529():
+    assert decode_times("ms", [252_901_100_000]) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the majority of a batch decides what is a compact date")
+def test_compact_date_is_bad_in_every_batch():
+    assert decode_times("s", [20270113]) == decode_times("s", [20270113, 1_799_000_000, 1_799_000_000])

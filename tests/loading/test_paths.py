@@ -109,3 +109,12 @@ def test_link_repeats_no_file_and_needs_its_target(capsys):
     Path("data/december.csv").symlink_to("missing.csv")
     with pytest.raises(DraftmarkError, match=r"december\.csv is a link"):
         list_files("data")
+
+
+@pytest.mark.parametrize("temporary_name", ["out/_temporary", "out/_temporary/0/a.csv"])
+def test_glob_that_the_shell_expanded_skips_uncommitted_and_empty_files(capsys, temporary_name):
+    temporary_path = write_file("out/_temporary/0/a.csv")
+    names = [str(write_file("out/a.csv")), str(write_file("out/_b.csv")), str(write_file("out/empty.csv", ""))]
+    assert list(open_files([*names, temporary_name], Notation(), True, ExitStack())) == names[:2]
+    assert f"out/empty.csv, {temporary_path}" in capsys.readouterr().out
+    assert list(open_files([temporary_name], Notation(), True, ExitStack())) == [str(temporary_path)]

@@ -208,3 +208,17 @@ def test_path_need_not_be_utf_8_except_in_a_partition_value(load_rows):
     for directory in ("city=K\udcf6ln", "city=K%F6ln"):
         with pytest.raises(DraftmarkError, match=r"directory name .* is not UTF-8"):
             load_rows("(x BIGINT, city TEXT)", "x\n1\n", directory)
+
+
+@pytest.mark.parametrize("header", ["Cost ($),Lane: ID", "#cost,lane_id", 'Cost €,"Lane, id?"'])
+def test_repeated_header_with_other_symbols_is_refused(load_rows, header):
+    with pytest.raises(DraftmarkError, match="row 2 has the header's names in another order"):
+        load_rows("(lane_id TEXT, cost TEXT)", f"lane_id,cost\na,b\n{header}\nb,a\n")
+
+
+def test_symbols_tell_names_and_single_values_apart(load_rows):
+    definition, part = "(margin TEXT, margin_percent TEXT)", "Margin,Margin %\na,b\n"
+    assert load_rows(definition, part * 2, repeated_headers="skip") == [("a", "b")] * 2
+    with pytest.raises(DraftmarkError, match="in another order"):
+        load_rows(definition, f"{part}Margin %,Margin\nb,a\n", repeated_headers="skip")
+    assert load_rows("(c TEXT)", "c\nC#\nC++\n") == [("C#",), ("C++",)]

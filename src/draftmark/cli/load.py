@@ -30,6 +30,7 @@ from draftmark.client.batching import is_wide_table
 from draftmark.client.connection import DEFAULT_PARALLELISM
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.inference import SchemaInference
+from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import DELIMITERS, Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 from draftmark.ingest.insert_result import InsertResult
@@ -119,6 +120,7 @@ def load(
         progress = stack.enter_context(_create_progress_bar())
         inference = SchemaInference(declared_columns, notation.epoch_unit)
         schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), files, inference)
+        _check_declared_types(schema, declared_columns)
         validated_files = validate_files(files, schema, progress)
         if not schema.table_id:
             try:
@@ -127,6 +129,7 @@ def load(
                 if error.code is not ErrorCode.ALREADY_EXISTS:
                     raise
                 schema = client.get_table(schema.name)  # A concurrent load has created it.
+                _check_declared_types(schema, declared_columns)
                 validated_files = validate_files(files, schema, progress)
         row_count = _store_files(client, schema, validated_files, load_id, parallelism, progress)
         progress.update(progress.task_ids[-1], description="Waiting until the rows are visible")
@@ -162,6 +165,14 @@ def _find_table(client: Client, table_name: str, may_be_absent: bool) -> TableSc
         if not may_be_absent:
             raise DraftmarkError(error.code, f"{error}; pass --create to infer it from the files") from None
         return None
+
+
+def _check_declared_types(schema: TableSchema, declared_columns: tuple[Column, ...]) -> None:
+    names = match_columns(schema, [column.name for column in declared_columns])
+    for column, declared in zip(map(schema.get_column, names), declared_columns, strict=True):
+        if column.type_name != declared.type_name:
+            message = f'column "{column.name}" of table "{schema.name}" is already {column.type_name}'
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"--column-type: {message}, not {declared.type_name}")
 
 
 def _format_create_table(schema: TableSchema, is_local: bool) -> str:

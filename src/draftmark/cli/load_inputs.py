@@ -4,7 +4,7 @@ import dataclasses
 import os
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cache
@@ -20,6 +20,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.files import InputFile, PartitionValues
 from draftmark.ingest.decoding.inference import SchemaInference
 from draftmark.ingest.decoding.limits import InvalidCellError
+from draftmark.ingest.decoding.names import are_names_alike
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.paths import list_files, parse_partitions, refuse_table_formats
 from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
@@ -43,6 +44,7 @@ class ValidatedFile:
     digests: dict[PartitionValues, bytes]  # For every choice of them.
     fingerprint: str
     file_version: tuple[int, int]
+    stored_partition_values: list[object]  # Of the columns that directories name, converted and in the table's order.
 
     @property
     def digest(self) -> bytes:
@@ -80,7 +82,7 @@ def name_file_in_errors(name: str) -> Iterator[None]:
 
 
 def open_files(
-    patterns: Iterable[str], notation: Notation, has_partitions: bool, stack: ExitStack
+    patterns: Collection[str], notation: Notation, has_partitions: bool, stack: ExitStack
 ) -> dict[str, InputFile]:
     """Return the files by their names in messages. Copies of standard input and of S3 last as long as `stack`."""
     paths: dict[str, Path] = {}
@@ -99,7 +101,8 @@ def open_files(
                 paths[pattern] = Path(copy.name)
             else:
                 is_remote = pattern.startswith(S3_SCHEME)
-                data_paths, other_paths = list_files(download_objects(pattern, get_mirror()) if is_remote else pattern)
+                local_pattern = download_objects(pattern, get_mirror()) if is_remote else pattern
+                data_paths, other_paths = list_files(local_pattern, may_be_expanded=len(patterns) > 1)
                 format_name = format_url if is_remote else str
                 paths |= {format_name(path): path for path in data_paths}
                 ignored_paths += map(format_name, other_paths)
@@ -171,11 +174,15 @@ def validate_files(files: dict[str, InputFile], schema: TableSchema, progress: P
 
 def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Progress) -> ValidatedFile:
     task = progress.add_task(f"Validating {escape_unprintable(Path(name).name)}", total=None)
+    partition_names = find_partition_columns(schema, file.path)
+    stored_values: list[object] = []
 
     def hash_rows(tables: Iterator[pa.Table]) -> RowFingerprint:
         fingerprint = RowFingerprint(schema)
         for rows in tables:
             fingerprint.add_rows(rows)
+            if rows.num_rows:
+                stored_values[:] = [rows[column_name][0].as_py() for column_name in partition_names]
             progress.update(task, completed=fingerprint.row_count)
         return fingerprint
 
@@ -188,7 +195,15 @@ def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Pr
             raise DraftmarkError(error.code, f"{error}{advice}") from None
         digests = file.get_added_partitions(), file.compute_digests()
     progress.remove_task(task)
-    return ValidatedFile(name, file, fingerprint.row_count, *digests, fingerprint.compute_hex_digest(), file_version)
+    return ValidatedFile(
+        name, file, fingerprint.row_count, *digests, fingerprint.compute_hex_digest(), file_version, stored_values
+    )
+
+
+def find_partition_columns(schema: TableSchema, path: Path) -> list[str]:
+    """Return the names of the table's columns that a NAME=VALUE directory of `path` may name."""
+    names = parse_partitions(path)
+    return [column.name for column in schema.columns if any(are_names_alike(column.name, name) for name in names)]
 
 
 def _get_file_version(path: Path) -> tuple[int, int]:

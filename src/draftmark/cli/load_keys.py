@@ -1,7 +1,9 @@
 """The idempotency keys of `draftmark load`. They are part of the stored format."""
 
 import os
+from collections import Counter
 
+import msgspec
 import xxhash
 
 from draftmark.cli.load_inputs import ValidatedFile, name_file_in_errors
@@ -16,6 +18,10 @@ from draftmark.ingest.keys import FINGERPRINT_SEPARATOR, PERMANENT_KEY_PREFIX
 from draftmark.schema import TableSchema
 
 _OTHER_CHOICE_CAUSE = "its contents are stored with another choice of the NAME=VALUE directories as columns"
+_RESPELLED_CAUSE = (
+    "this or an earlier load has its contents and partition values, below directories that are spelled differently; "
+    "leave the file out, or, if its rows are new, load it alone with a --load-id"
+)
 
 
 def derive_file_key(digest: bytes, load_id: str) -> str:
@@ -30,7 +36,10 @@ def find_started_files(client: Client, schema: TableSchema, files: list[Validate
         for file in files
     }
     numbered_keys = {file.name: _derive_numbered_keys(file, load_id) for file in files}
-    used_keys = client.find_used_keys(schema, list(set(own_keys).union(*other_keys.values(), *numbered_keys.values())))
+    value_keys = {file.name: _derive_value_key(file, load_id) for file in files if file.partition_values}
+    value_key_counts = Counter(value_keys.values())
+    keys = set(own_keys).union(value_key_counts, *other_keys.values(), *numbered_keys.values())
+    used_keys = client.find_used_keys(schema, list(keys))
     started_names = {name for key, name in own_keys.items() if key in used_keys}
     may_be_unrecorded = not load_id and client.has_unrecorded_files(schema)
     for file in (file for file in files if file.name not in started_names):
@@ -38,6 +47,11 @@ def find_started_files(client: Client, schema: TableSchema, files: list[Validate
             for key, choice in other_keys[file.name].items():
                 if key in used_keys and key not in own_keys:
                     _require_null_partition(client, schema, file, choice, load_id)
+            if value_key := value_keys.get(file.name):
+                if value_key_counts[value_key] > 1:
+                    raise DraftmarkError(ErrorCode.ALREADY_EXISTS, _RESPELLED_CAUSE)
+                if value_key in used_keys:  # Conflicts, unless a load of this file stopped before its first row.
+                    reserve_partitions(client, schema, file, load_id)
             if numbered_keys[file.name] & used_keys:
                 message = "version 0.2.0 has loaded the file, and its load cannot be resumed; leave the file out"
                 raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
@@ -60,18 +74,29 @@ def reserve_partitions(client: Client, schema: TableSchema, file: ValidatedFile,
     def store_empty_batch(idempotency_key: str) -> None:
         list(client.insert_parts(schema, [], idempotency_key, parallelism=1))
 
+    def reserve_key(key: str, conflict: DraftmarkError) -> None:
+        try:
+            store_empty_batch(f"{key}{FINGERPRINT_SEPARATOR}{file.digest.hex()}")
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
+                raise
+            raise conflict from None
+
     for choice in sorted(file.digests, key=lambda choice: (len(choice), sorted(choice))):
         if choice and choice >= file.partition_values:
             key = derive_file_key(file.digests[choice], load_id)
-            try:
-                store_empty_batch(f"{key}:choice{FINGERPRINT_SEPARATOR}{file.digest.hex()}")
-            except DraftmarkError as error:
-                if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
-                    raise
-                raise DraftmarkError(error.code, _OTHER_CHOICE_CAUSE) from None
+            reserve_key(f"{key}:choice", DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, _OTHER_CHOICE_CAUSE))
+    if file.partition_values:
+        reserve_key(_derive_value_key(file, load_id), DraftmarkError(ErrorCode.ALREADY_EXISTS, _RESPELLED_CAUSE))
     for name, value in parse_partitions(file.file.path).items():
         if value is None:
             store_empty_batch(_derive_null_key(file.digest, spell_name(name), load_id))
+
+
+def _derive_value_key(file: ValidatedFile, load_id: str) -> str:
+    """It is the same below month=01 and month=1, and after a column and its directories are renamed."""
+    digest = file.digests[frozenset()] + msgspec.json.encode(file.stored_partition_values)
+    return f"{derive_file_key(digest, load_id)}:choice-values"
 
 
 def _derive_null_key(digest: bytes, partition_name: str, load_id: str) -> str:

@@ -1,7 +1,7 @@
 """Converts the rows of `Client.insert` to Arrow, which would give all Python objects the type of the first."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from datetime import date, datetime, time, timedelta
 from typing import Any
 
@@ -14,6 +14,7 @@ from draftmark.ingest.decoding.texts import format_json
 
 _MISSING_TYPE_NAMES = ("NoneType", "NaTType", "NAType", "MaskedConstant")  # The client does not import pandas.
 _NESTED_TYPES = (dict, list, tuple, set, np.ndarray)
+_TYPED_ARRAY_ATTRIBUTES = ("dtype", "__arrow_array__", "__arrow_c_array__", "__arrow_c_stream__")
 
 
 def convert_to_arrow(rows: Any) -> pa.Table:
@@ -32,7 +33,7 @@ def convert_to_arrow(rows: Any) -> pa.Table:
 def _convert_pandas(frame: Any) -> pa.Table:
     # A named index, such as the time, is data. Unnamed row labels are not.
     frame = frame.reset_index([name for name in frame.index.names if name is not None and name not in frame.columns])
-    is_object = (frame.dtypes == np.dtype(object)).to_numpy()
+    is_object = np.array(list(map(_is_object_dtype, frame.dtypes)), bool)
     typed = iter(pa.Table.from_pandas(frame.loc[:, ~is_object], preserve_index=False).columns)
     columns = [
         _convert_column(name, values) if flag else next(typed)
@@ -41,9 +42,20 @@ def _convert_pandas(frame: Any) -> pa.Table:
     return pa.table(columns, list(map(str, frame.columns)))
 
 
+def _is_object_dtype(dtype: Any) -> bool:
+    if str(dtype) == "category":
+        return _is_object_dtype(dtype.categories.dtype) and dtype.categories.inferred_type != "string"
+    return str(dtype).lower() == "object"
+
+
 def _convert_column(name: object, values: Any) -> Any:
     """Return an array for a sequence of Python objects, and any other `values` as they are."""
-    if not isinstance(values, list | tuple) and str(getattr(values, "dtype", "")).lower() != "object":
+    if isinstance(values, Mapping | str | bytes | bytearray):  # Arrow would store its keys, characters or bytes.
+        raise TypeError(f"column {name!r}: expected a sequence of values, got {type(values).__name__}")
+    if isinstance(values, np.ndarray) and values.dtype.kind in "SU":
+        values = values.astype(object)  # Arrow truncates fixed-width strings at a NUL.
+    is_typed = not isinstance(values, Iterable) or any(hasattr(values, key) for key in _TYPED_ARRAY_ATTRIBUTES)
+    if is_typed and not _is_object_dtype(getattr(values, "dtype", None)):
         return values
     try:
         return _convert_objects(list(values), is_nan_missing=hasattr(values, "isna"))
@@ -52,7 +64,10 @@ def _convert_column(name: object, values: Any) -> Any:
 
 
 def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array:
-    if not any(issubclass(kind, (date, time, timedelta, *_NESTED_TYPES)) for kind in set(map(type, values))):
+    kinds = set(map(type, values))
+    if np.float16 in kinds:  # Arrow truncates it to an integer if another value is one.
+        values = [np.float32(value) if isinstance(value, np.float16) else value for value in values]
+    if not any(issubclass(kind, (date, time, timedelta, *_NESTED_TYPES)) for kind in kinds):
         return pa.array(values, from_pandas=is_nan_missing)
     values = [_simplify_object(value, is_nan_missing) for value in values]
     present = [value for value in values if value is not None]
@@ -76,6 +91,8 @@ def _simplify_object(value: Any, is_nan_missing: bool) -> Any:
         return None
     if isinstance(value, dict):
         return {key: _simplify_object(item, is_nan_missing) for key, item in value.items()}
+    if isinstance(value, set):  # Its order differs between processes, so a retry would conflict.
+        value = sorted(value, key=repr)
     if isinstance(value, _NESTED_TYPES):
         return [_simplify_object(item, is_nan_missing) for item in value]
     value = pa.scalar(value).as_py() if isinstance(value, np.generic) else value

@@ -15,7 +15,13 @@ from confluent_kafka.admin import AdminClient
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.kafka.offsets import BROKER_TIMEOUT_S, OffsetChecker, fetch_topic_id
-from draftmark.client.kafka.partition import DeadLetterTopic, DivergedLogError, Partition, PositionConflictError
+from draftmark.client.kafka.partition import (
+    DeadLetterTopic,
+    DivergedLogError,
+    Partition,
+    PositionConflictError,
+    derive_batch_key,
+)
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
@@ -26,6 +32,8 @@ MAX_ROUND_BYTES = 64 << 20
 _RECORD_OVERHEAD_BYTES = 200
 _POLL_RECORD_COUNT = 5000
 _POLL_TIMEOUT_S = 0.1
+_TOPIC_ID_TIMEOUT_S = 5.0
+_TOPIC_ID_RETRY_DELAY_S = 0.5
 _THREAD_COUNT = 8
 _MAX_DEAD_LETTER_BYTES = 1_000_000_000  # The most that librdkafka allows, which leaves the limit to the brokers.
 _DEFAULT_PROPERTIES = {"session.timeout.ms": 10_000, "fetch.queue.backoff.ms": 10}
@@ -36,15 +44,20 @@ _FIXED_PROPERTIES = {
     "group.protocol": "classic",  # `_load_positions` replaces the whole assignment.
     "partition.assignment.strategy": "range",
 }
-_TRANSIENT_CODES = (
-    KafkaError._TIMED_OUT,
-    KafkaError._TIMED_OUT_QUEUE,
-    KafkaError._TRANSPORT,
-    KafkaError._ALL_BROKERS_DOWN,
-    KafkaError._AUTO_OFFSET_RESET,
-    KafkaError.OFFSET_NOT_AVAILABLE,
-    KafkaError.LEADER_NOT_AVAILABLE,
-    KafkaError.NOT_LEADER_FOR_PARTITION,
+# A retry cannot resolve these. A broker's restart causes too many other codes to list.
+_PERMANENT_CODES = (
+    KafkaError._AUTHENTICATION,
+    KafkaError._BAD_COMPRESSION,
+    KafkaError._BAD_MSG,
+    KafkaError._FATAL,
+    KafkaError._INVALID_ARG,
+    KafkaError._NOT_IMPLEMENTED,
+    KafkaError._UNSUPPORTED_FEATURE,
+    KafkaError.CLUSTER_AUTHORIZATION_FAILED,
+    KafkaError.GROUP_AUTHORIZATION_FAILED,
+    KafkaError.SASL_AUTHENTICATION_FAILED,
+    KafkaError.TOPIC_AUTHORIZATION_FAILED,
+    KafkaError.UNKNOWN_TOPIC_OR_PART,
 )
 
 logger = logging.getLogger(__name__)
@@ -125,11 +138,20 @@ class TopicConsumer:
     def _format_divergence_advice(self, name_prefix: str) -> str:
         indices = sorted(self._consumer.list_topics(self._topic, BROKER_TIMEOUT_S).topics[self._topic].partitions)
         positions = {index: self._client.exchange_position(self._schema, f"{name_prefix}:{index}") for index in indices}
-        options = " ".join(f"--skip-to {key} {each.end_offset}" for key, each in positions.items() if each.end_offset)
+        keys = {key: derive_batch_key(f"{name_prefix}:{key}", each.start_offset) for key, each in positions.items()}
+        used_keys = self._client.find_used_keys(self._schema, list(keys.values()))
+        begun = {index: positions[index] for index, key in keys.items() if key in used_keys}
+        offsets = {index: each.end_offset if index in begun else each.start_offset for index, each in positions.items()}
+        options = " ".join(
+            f"--skip-to {index} {offset}" for index, offset in offsets.items() if positions[index].end_offset
+        )
         advice = (
             f"once no other consumer runs, continue with a new --stream-id and {options}, but for a partition that "
             "Kafka truncated, name the offset of its first new record; without --skip-to, records are stored twice"
         )
+        if begun:
+            ranges = (f"{each.start_offset} to {each.end_offset - 1} of partition {key}" for key, each in begun.items())
+            advice += f"; if a consumer was interrupted, these offsets may be partly stored: {', '.join(ranges)}"
         if any(position.topic_id for position in positions.values()):
             return advice
         return f"if the topic was deleted and created again, pass only a new --stream-id; otherwise, {advice}"
@@ -148,8 +170,13 @@ class TopicConsumer:
         """Return whether the fetched records are of the topic whose positions were loaded. A new one has its name."""
         if not (self._topic_id and any(partition.records for partition in self._partitions.values())):
             return True
-        with suppress(KafkaException):  # `_load_positions` reports an error that persists.
-            return fetch_topic_id(self._admin_client, self._topic) == self._topic_id
+        # Wait for a new controller here, because `_load_positions` also needs the leader of every partition.
+        deadline_s = time.monotonic() + BROKER_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            with suppress(KafkaException):  # `_load_positions` reports an error that persists.
+                if topic_id := fetch_topic_id(self._admin_client, self._topic, _TOPIC_ID_TIMEOUT_S):
+                    return topic_id == self._topic_id
+            time.sleep(_TOPIC_ID_RETRY_DELAY_S)
         return False
 
     def _drop_partitions(self, new_assignment: list[int]) -> None:
@@ -173,7 +200,7 @@ class TopicConsumer:
                 self._check_topic_id(partition.position)
             starts = self._offset_checker.find_starts({index: item.position for index, item in partitions.items()})
         except KafkaException as error:
-            if error.args[0].code() not in _TRANSIENT_CODES:
+            if error.args[0].code() in _PERMANENT_CODES:
                 raise
             return logger.warning("Kafka: %s", error.args[0].str())
         self._partitions, self._new_assignment, assignment = partitions, None, []

@@ -105,12 +105,12 @@ class OffsetChecker:
         return records
 
 
-def fetch_topic_id(admin_client: AdminClient, topic: str) -> str:
+def fetch_topic_id(admin_client: AdminClient, topic: str, timeout_s: float = BROKER_TIMEOUT_S) -> str:
     """Return "" if the brokers have no topic ids, as before Kafka 2.8, or name no controller to ask."""
-    metadata = admin_client.list_topics(topic, BROKER_TIMEOUT_S)
+    metadata = admin_client.list_topics(topic, timeout_s)
     if metadata.controller_id not in metadata.brokers:
         return ""
-    futures = admin_client.describe_topics(TopicCollection([topic]), request_timeout=BROKER_TIMEOUT_S)
+    futures = admin_client.describe_topics(TopicCollection([topic]), request_timeout=timeout_s)
     topic_id = str(futures[topic].result().topic_id)
     return "" if topic_id == str(Uuid(0, 0)) else topic_id
 

@@ -27,6 +27,10 @@ class DivergedLogError(DraftmarkError):
     """The records before a position are not the stored ones: the topic was re-created, or the partition truncated."""
 
 
+def derive_batch_key(stream_name: str, start_offset: int) -> str:
+    return f"{STREAM_KEY_PREFIX}{xxhash.xxh3_128_hexdigest(stream_name.encode())}:{start_offset}"
+
+
 def verify_record(position: StreamPosition, record: Any) -> None:
     if record.offset() == position.end_offset - 1 and position.timestamp_ms not in (0, record.timestamp()[1]):
         message = f"offset {record.offset()} has another record than before"
@@ -140,8 +144,7 @@ class Partition:
                     dead_letter_count=self.position.dead_letter_count + len(causes),
                 )
             )
-        name_hash = xxhash.xxh3_128_hexdigest(self._stream_name.encode())
-        key = f"{STREAM_KEY_PREFIX}{name_hash}:{self.position.start_offset}"
+        key = derive_batch_key(self._stream_name, self.position.start_offset)
         list(self._client.insert_parts(self.schema, tables, key, parallelism=1))
         if self._dead_letters and causes:
             try:

@@ -23,8 +23,10 @@ from draftmark.schema import TableSchema
 
 BLOCK_BYTES = 8 << 20
 _STRICT_BLOCK_CELL_COUNT = 1 << 18
-_WORD_SEPARATOR = r"[-_ ./()\[\]]+"
-_NAME_PADDING = r'[\s\x{feff}"_.()\[\]]*'
+_SYMBOLS = r"\s!-/:-@\[-`{-~€£¥°"  # Includes all ASCII punctuation.
+_WORD_SEPARATOR = f"[{_SYMBOLS}]+"
+_NAME_PADDING = rf"[\x{{feff}}{_SYMBOLS}]*"
+_SINGLE_NAME_PADDING = r'[\s\x{feff}"_.()\[\]]*'  # Without a second name as evidence, "C#" below "C" is a value.
 
 csv.field_size_limit(BLOCK_BYTES)  # The limit on a line. An excluded column can have values above the default.
 
@@ -248,9 +250,10 @@ def _find_repeated_headers(
     if notation.repeated_headers == "keep":
         return None
     patterns = {index: _build_name_pattern(name) for index, name in enumerate(header.names) if name}
+    padding = _NAME_PADDING if len(patterns) > 1 else _SINGLE_NAME_PADDING
 
     def match_values(index: int, pattern: str) -> np.ndarray:
-        matches = pc.match_substring_regex(block[index], f"^(?i:{_NAME_PADDING}(?:{pattern}){_NAME_PADDING})$")
+        matches = pc.match_substring_regex(block[index], f"^(?i:{padding}(?:{pattern}){padding})$")
         return matches.fill_null(False).to_numpy()
 
     is_header = np.ones(block.num_rows, bool)
@@ -258,14 +261,19 @@ def _find_repeated_headers(
         is_header &= match_values(index, "|".join(patterns.values()))
         if not is_header.any():
             return None
+    candidate_indices = np.flatnonzero(is_header)
     for index, pattern in patterns.items():
-        for row_index in np.flatnonzero(is_header & ~match_values(index, pattern)):
-            if len({spell_name(block[key][row_index].as_py()) for key in patterns}) == len(patterns):
-                raise make_input_error(
-                    f"row {row_numbers[row_index]} has the header's names in another order; if it is a header, split "
-                    f"the input there, and if it is data, {describe_option('repeated-headers', 'keep')}"
-                )
-            is_header[row_index] = False
+        is_header &= match_values(index, pattern)
+    expected_names = [spell_name(header.names[index]) for index in patterns]
+    for row_index in candidate_indices:
+        names = [spell_name(block[index][row_index].as_py()) for index in patterns]
+        # The patterns do not tell "Margin" from "Margin %".
+        is_permutation = names != expected_names and sorted(names) == sorted(expected_names)
+        if is_permutation or (not is_header[row_index] and len(set(names)) == len(names)):
+            raise make_input_error(
+                f"row {row_numbers[row_index]} has the header's names in another order; if it is a header, split "
+                f"the input there, and if it is data, {describe_option('repeated-headers', 'keep')}"
+            )
     if notation.repeated_headers is None and is_header.any():
         raise make_input_error(
             f"row {row_numbers[is_header.argmax()]} equals the header, so it may be a header or data; "

@@ -14,13 +14,17 @@ from draftmark.errors import DraftmarkError, ErrorCode
 
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 _MARKER_PREFIXES = ("_SUCCESS", "_metadata", "_common_metadata", "_committed_", "_started_")
+_UNCOMMITTED_DIRECTORY_NAME = "_temporary"  # Has the output of each task attempt of Spark and Hadoop.
 _TABLE_LOG_NAMES = {"_delta_log", ".hoodie"}
 # A zstd file can start with a skippable frame.
 _COMPRESSION_PATTERNS = {"gzip": rb"\x1f\x8b", "zstd": rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18"}
 
 
-def list_files(pattern: str) -> tuple[list[Path], list[Path]]:
-    """Return the data files, and the files that are ignored: markers, and hidden or empty files in a directory."""
+def list_files(pattern: str, may_be_expanded: bool = False) -> tuple[list[Path], list[Path]]:
+    """Return the data files, and the files that are ignored: markers, and hidden or empty files in a directory.
+
+    With `may_be_expanded`, `pattern` may be a match of a shell's glob, so it is also ignored if empty or uncommitted.
+    """
     matches = [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern, recursive=True))
     if not matches:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "no such file or directory")
@@ -34,7 +38,9 @@ def list_files(pattern: str) -> tuple[list[Path], list[Path]]:
             name.startswith(".") or (name.startswith("_") and (name == path.name or "=" not in name))
             for name in found_names
         )
-        is_ignored = is_hidden or path.name.startswith(_MARKER_PREFIXES) or (found_names and _is_empty(path))
+        is_hidden |= may_be_expanded and _UNCOMMITTED_DIRECTORY_NAME in path.parts
+        is_listed = found_names or (may_be_expanded and path.is_file())
+        is_ignored = is_hidden or path.name.startswith(_MARKER_PREFIXES) or (is_listed and _is_empty(path))
         (ignored_paths if is_ignored else data_paths).append(path)
     refuse_table_formats([path for path in data_paths + ignored_paths if path != Path(pattern)])
     return data_paths, ignored_paths

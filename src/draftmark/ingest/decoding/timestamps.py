@@ -56,7 +56,11 @@ _MAX_TIMESTAMP_LENGTH = 80
 _EPOCH_PATTERN = r"^-?\d+(\.\d+)?([eE][-+]?\d+)?$"
 _COMPACT_MONTH = r"((1[789]|2\d)\d\d|9999)(0[1-9]|1[0-2])"  # With the years of sentinels such as 17530101 and 99991231.
 _COMPACT_DATE_PATTERN = rf"^{_COMPACT_MONTH}(0[1-9]|[12]\d|3[01])(\.0+)?$"
-_COMPACT_TIME_PATTERN = rf"^{_COMPACT_MONTH}((0[1-9]|[12]\d|3[01])(([01]\d|2[0-3])([0-5]\d){{0,2}})?)?(\.0+)?$"
+# A time of day counts with fewer years, because 12 digits are also the Unix milliseconds of 1973 to 2001.
+_COMPACT_TIME_PATTERN = (
+    rf"^({_COMPACT_MONTH}(0[1-9]|[12]\d|3[01])?"
+    r"|((19|20)\d\d|1753|1899|2999|9999)(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])([01]\d|2[0-3])([0-5]\d){0,2})(\.0+)?$"
+)
 _SENTINEL_PATTERN = r"^(0+|9+|-1)(\.0+)?$"  # These occur among both kinds of numbers.
 _COMPACT_CAUSE = "may be a date without separators or, by --epoch-unit, a Unix time; write it as ISO 8601"
 _EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
