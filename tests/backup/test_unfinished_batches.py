@@ -127,3 +127,17 @@ def test_a_batch_that_finishes_just_after_the_watermark_is_refused(run_operator)
             await write_batch(operator, "key")
 
     run_operator(scenario)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=DraftmarkError, reason="a finished batch has no routing that a backup could keep"
+)
+def test_a_batch_that_finishes_just_after_the_watermark_is_completed(run_operator):
+    async def scenario(operator):
+        await write_one_piece(operator, "key")
+        with run_before(export.BackupWriter, "_export_records", lambda: write_batch(operator, "key")):
+            await replace_with_backup(operator)
+        await write_batch(operator, "key")
+        assert await read_costs(operator) == ALL_ROWS
+
+    run_operator(scenario)
