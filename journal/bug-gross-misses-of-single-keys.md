@@ -12,11 +12,19 @@ not of the key.
 **Fix.** Each group counts its sampled rows in cut bins, and their whole weight adds to the sample's error. Its cost is in
 [the figures for all fixes](bug-cdn-requests-undercovered.md). The test reproduces the case; that query was not run again.
 
-**Open: the second.** No stored sum shows how two text filters interact within one key, and the trees serve the whole table. If only
-a few keys differ, by less than their sample's noise, nothing reveals it: 3,820 ± 2% for 4,173 in the test. Widening sums by the
-errors of their counts did not change the publishers' counts. Covering such a key needs either joint sums per key and pair of columns,
-or the sample's width for every cell under two filters, which would certify almost none. The misses in incidents and in signed
-sums were not investigated.
+**Cause of the second.** No stored sum shows how two filters on texts, booleans or dates interact within one key, and the trees serve
+the whole table. Their interaction was taken as measured: 3,820 ± 2% for 4,173 in the test, and 20 of 60 cells of `ipv6_by_country`.
 
-**Tests.** `test_sample_does_not_confirm_the_share_of_a_cut_fine_bin`, and `test_interaction_of_a_single_key_is_covered`, which is
-expected to fail, in `tests/model/test_key_interactions.py`.
+**Fix.** For such a pair, a key's log odds ratio and the means of its patterns are uncertain (`key_interaction`), and only the key's
+sampled rows narrow them. The same error applies to any pair with an extreme odds ratio, where the mixture puts rows into a pattern
+that cannot exist (`extreme_odds`): `net > 6.53 AND gross < 8.08` was 9,521 [8,907, 10,173] for 8,228. With only the count's
+error, two large averages of `ipv6_by_country` still missed. [The survey](interval-survey.md) has the cost.
+
+**Open.** If one filter is numeric, its sums measure only the linear part of the interaction. On `payments` (seed 4177),
+`amount < 8.2 AND margin >= 0.0396` gives one channel 52,184 ± 1.6% for 54,812. The sample's width for every such pair would certify
+almost no cell under two filters; [a far smaller constant bias](key-interactions.md) cost 3 to 7 points. Joint counts per key and pair
+of columns were not tried.
+
+**Tests.** `test_sample_does_not_confirm_the_share_of_a_cut_fine_bin` and `test_interaction_of_a_single_key_is_covered` in
+`tests/model/test_key_interactions.py`, and the two terms' scenarios. `test_nonlinear_interaction_of_a_single_key_is_covered` is
+expected to fail.

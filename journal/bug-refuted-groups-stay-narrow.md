@@ -14,9 +14,6 @@ group's variance. The second condition keeps one or two large rows from widening
 **Result and cost.** In the 1,190 queries of that run, no cell of 10,000+ rows misses grossly. The certified share per query of such
 cells changed by at most 0.01 points. The thresholds were chosen on this run.
 
-**Still open.** `AVG(charge_usd)` by hostname under `retransmit_count = 0` misses grossly in about 1% of 4,000 hosts, all with under
-4,000 rows, such as 4.6e-6 [3.5e-6, 6.0e-6] for 7.6e-5. The model's variance of the passing rows is near 0 there, and the errors of
-assumed keys are relative to it. Giving scaled keys the guard of calibrated ones against canceled squares did not help that query.
-One window of 1M or 3M of those rows has no such miss, so the case has no test yet.
+The misses of `AVG(charge_usd)` by hostname in that run had [another cause](bug-excess-given-to-failing-rows.md).
 
 **Test.** `tests/model/test_refuted_groups.py`.

@@ -15,8 +15,8 @@ ten tables of 15 to 100 days, the misses fell from 48 to 16 of 480 counts, and t
 **Cost.** On a table of 30 days without shifts, the median half-width of the counts that cut buckets rose from 1.4% to 5.4%,
 and that of the sums from 2.0% to 2.8%. Times that are not periodic are unchanged.
 
-**What remains.** A step within the noise of each of a key's buckets stays unseen. Two of the ten tables missed 6 and 7 of
-48 counts. Averaging the signed differences over the periods might show such a step; it was not tried.
+**The remaining misses** had a step within the noise of each of a key's buckets, so no term saw it. A key's cycle within its buckets
+is now unknown unless its sampled rows show it: `periodic_arrivals` allows for other odds in the selected hours, and adds linearly over
+the periods. [The survey](interval-survey.md) has the cost.
 
-**Test.** `test_hours_by_key_where_a_shift_starts_within_the_buckets` in `tests/model/test_scattered_filters.py`. Its case of
-45 days is an expected failure.
+**Tests.** `test_hours_by_key_where_a_shift_starts_within_the_buckets` in `tests/model/test_scattered_filters.py`, and the term's scenario.

@@ -3,7 +3,12 @@
 import numpy as np
 import pyarrow as pa
 
-from tests.model.awkward_tables import convert_hours
+from draftmark.bench.accuracy import score_models
+from draftmark.bench.datasets import create_generator
+from draftmark.bench.offline_models import ModelState, build_models
+from draftmark.bench.truth import compute_truths
+from draftmark.bench.written_query import parse_query
+from tests.model.awkward_tables import convert_hours, format_hours
 from tests.model.joined_tables import JoinedTable
 from tests.model.model_helpers import encode_text
 
@@ -48,3 +53,22 @@ def test_measure_that_is_constant_in_each_key_under_a_rare_filter():
     revenues = signs * distances * random.lognormal(0, 1, ROW_COUNT)
     table = create_table(random, lanes, distance=distances, revenue=revenues, **columns)
     table.assert_coverage("SELECT AVG(distance), lane FROM events WHERE revenue < 0 AND lane < 30 GROUP BY 2")
+
+
+def measure_coverage(generator, host_count, statements):
+    model_set = build_models(generator, ModelState("settled", host_count), 1).open_model_set()
+    name = generator.schema.name
+    queries = [parse_query("case", name, sql.replace("events", name)) for sql in statements]
+    cells = score_models(generator.schema, model_set, queries, compute_truths(generator, queries, 1)).cells
+    return cells["is_covered"].to_numpy().mean()
+
+
+def test_hours_of_one_key_around_its_incident():
+    sql = """SELECT date_trunc('hour', event_time), AVG(delay_minutes) FROM events
+        WHERE carrier = 'C03' AND event_time >= '2026-12-10' AND event_time < '2026-12-11' GROUP BY 1"""
+    assert measure_coverage(create_generator("shipments_4", 4177, 2_500_000, "key"), 1, [sql]) >= 0.95
+
+
+def test_daily_cycle_within_the_finest_time_bins():
+    statements = [f"SELECT AVG(delay) AS mean FROM events WHERE {format_hours(240 * index, 84)}" for index in range(30)]
+    assert measure_coverage(create_generator("attack_year", 1, ROW_COUNT, "key"), 64, statements) >= 0.95

@@ -75,3 +75,13 @@ def test_filter_that_rejects_new_rare_lanes_is_covered_in_a_time_range():
     queries, model_set = [parse_query("large", TABLE_NAME, sql)], build_model_set(ModelState("settled", 1))
     cells = score_models(generator.schema, model_set, queries, compute_truths(generator, queries, 1)).cells
     assert all(cells["is_covered"].to_pylist())
+
+
+@pytest.mark.xfail(strict=True, reason="in a short range, rejected new lanes get the times of their coarse bin")
+def test_filter_that_rejects_new_rare_lanes_is_covered_in_a_short_time_range():
+    generator = create_generator(TABLE_NAME, 4177, 1_000_000, "key")
+    sql = f"SELECT COUNT(*) AS n FROM {TABLE_NAME} WHERE lane LIKE 'large%' AND {format_hours(34.735, 79.277)}"
+    queries = [parse_query("large", TABLE_NAME, sql)]
+    model_set = build_models(generator, ModelState("settled", 1), 1).open_model_set()
+    cells = score_models(generator.schema, model_set, queries, compute_truths(generator, queries, 1)).cells
+    assert all(cells["is_covered"].to_pylist())
