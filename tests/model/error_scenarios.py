@@ -1,6 +1,7 @@
 """For each term of the error model, a function that adds its cause to a table and returns queries that meet it."""
 
 import numpy as np
+import pyarrow as pa
 
 from tests.model.awkward_tables import convert_hours, format_hours, format_query
 from tests.model.model_helpers import encode_text
@@ -203,6 +204,14 @@ def cause_bin_slope(table):
     table.x = np.floor(table.x * 300) / 300
     table.values = np.sin(20 * table.x)
     return table.format_queries("x > {0} AND x < {0} + 0.01", None)
+
+
+@register_scenario(*SAMPLE_TERMS, "bin_mean", "bin_slope", "fine_dependence")
+def cause_bin_nulls(table):
+    table.x, table.budget_bytes = np.floor(table.x * 300) / 300, 400_000
+    is_null = table.draw_effects(table.accounts, 300 * table.x) > 0.02
+    table.other_columns["value"] = pa.array(table.values, mask=is_null)
+    return table.format_queries("x < {0}")
 
 
 @register_scenario(*SAMPLE_TERMS, *BIN_TERMS)

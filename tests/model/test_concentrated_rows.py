@@ -3,6 +3,7 @@
 from functools import cache
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from draftmark.model.model_set import ModelSet
@@ -42,3 +43,38 @@ def test_rare_lanes_that_hold_all_passing_rows_are_covered(predicate, host_count
     aggregation = Aggregation(predicate, (ColumnKey("lane"),), (Measure("count", None), Measure("sum", "weight")))
     misses, cell_count = list_misses(*build_charter_table(host_count), aggregation)
     assert cell_count == 60 and len(misses) <= 0.05 * cell_count
+
+
+def assert_temperature_covered(random, lanes, columns, predicate):
+    # The trees spend their first splits on these dependent columns.
+    others = {f"other_{index}": random.normal(size=3000)[lanes] + random.random(ROW_COUNT) for index in range(12)}
+    table = train_table({"lane": encode_text(lanes)} | columns | others, 1)
+    measures = tuple(Measure(function, "temperature") for function in ("avg", "sum", "count"))
+    misses, cell_count = list_misses(*table, Aggregation(predicate, (ColumnKey("carrier"),), measures))
+    assert cell_count > 150 and len(misses) <= 0.05 * cell_count
+
+
+def test_values_that_are_clustered_within_a_cut_bin_are_covered():
+    """Each lane has one depot and mostly one carrier. 5% of the lanes have nearly all temperatures."""
+    random = np.random.default_rng(2)
+    lanes = draw_zipf(random, 3000, ROW_COUNT)
+    has_value = (random.random(3000) < 0.05)[lanes] | (random.random(ROW_COUNT) < 5e-4)
+    columns = {
+        "carrier": encode_text((random.integers(0, 60, 3000)[lanes] + random.geometric(0.6, ROW_COUNT)) % 60),
+        "status": encode_text(random.integers(0, 2, ROW_COUNT)),
+        "depot": random.integers(0, 100, 3000)[lanes],
+        "temperature": pa.array(random.normal(np.where(lanes % 2, 4, -20)), mask=~has_value),
+    }
+    assert_temperature_covered(random, lanes, columns, RangeCondition("depot", ((None, 37),)))
+
+
+def test_cells_with_far_fewer_values_than_their_mixture_are_covered():
+    random = np.random.default_rng(3)
+    lanes, carriers, statuses = (random.integers(0, count, ROW_COUNT) for count in (3000, 60, 2))
+    has_value = random.random(ROW_COUNT) < np.where((carriers + statuses) % 2, 0.1, 0.002)
+    columns = {
+        "carrier": encode_text(carriers),
+        "status": encode_text(statuses),
+        "temperature": pa.array(random.normal(random.choice([4, -20], ROW_COUNT)), mask=~has_value),
+    }
+    assert_temperature_covered(random, lanes, columns, TextCondition("status", "in", ("0",)))

@@ -13,6 +13,7 @@ from draftmark.model.cells.groups import (
     AGGREGATE_COUNT,
     AVG_AGGREGATE,
     Triple,
+    add_triple,
     compute_mean_and_variance,
     compute_row_squares,
 )
@@ -183,7 +184,24 @@ def _add_bin_errors(
             square += (constants.bin_tilt * item.tilt) ** 2 * moved_squares[AVG_AGGREGATE]
         for aggregate in range(1, AGGREGATE_COUNT):
             squared_biases[aggregate] += (sensitivity * edge / overall_edge) ** 2 * square
+        valid_deviation = constants.bin_nulls * edge * item.valid_deviation / overall_edge
+        _add_null_errors(table[1 << index >> 1], table[-1], valid_deviation, mean, variance, squared_biases)
     return count_edge, measure_edge, offset_variance
+
+
+@compile_inline
+def _add_null_errors(
+    own: np.ndarray, joint: np.ndarray, deviation: float, mean: float, variance: float, squared_biases: np.ndarray
+) -> None:
+    """Add the biases if `deviation` values per row replace NULLs among the rows that pass one filter.
+
+    `own` has the moments of those rows, and `joint` those of the rows that pass all filters.
+    """
+    valid_rate = min(joint[VALID] / own[VALID], 1)
+    null_rate = min((abs(joint[COUNT] - joint[VALID]) + 1e-9 * valid_rate) / (abs(own[COUNT] - own[VALID]) + 1e-9), 1)
+    square = (deviation * valid_rate) ** 2
+    count_square = (deviation * (valid_rate - null_rate)) ** 2
+    add_triple(squared_biases, (count_square, square * (variance + mean**2), square * variance))
 
 
 @compile_inline

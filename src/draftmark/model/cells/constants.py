@@ -33,6 +33,7 @@ class ErrorConstants(NamedTuple):
     bin_mean: float = 0.8
     bin_tilt: float = 1.2
     bin_slope: float = 1.0
+    bin_nulls: float = 1.0
     drift: float = 0.45
     typical_drift: float = 0.5
     value_drift: float = 2.0

@@ -61,6 +61,7 @@ class Filters(NamedTuple):
     is_discrete: np.ndarray  # [filter]: whether it accepts or rejects single values, as any filter of a category does.
     column_weights: np.ndarray  # [filter, moment]: as `weights`, of its column. All are 0 if that has no sums.
     column_moments: np.ndarray  # [filter, (mean, variance)]: of such a column in the table.
+    null_dispersions: np.ndarray  # [filter], from `_measure_null_dispersion`.
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
     value_range: tuple[float, float]  # Of the measure, in its unit.
@@ -184,7 +185,7 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
             or _has_isolated_bin(own_bins.counts, shares)
             or _separates_frequent_values(own_bins, shares)
         )
-    columns[0], drift_index, min_share = measure, 0, 1.0
+    columns[0], drift_index, min_share, null_dispersions = measure, 0, 1.0, np.zeros(filter_count)
     for size in DRIFT_BUCKET_COUNTS[:-1]:
         drift_index += size * time_share < 2
     bins, cuts = np.empty((filter_count, max_bin_count), FILTER_BIN), np.empty((filter_count, _CUT_FIELD_COUNT))
@@ -203,6 +204,8 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
             _write_filter_bins(levels, sums, is_measure, model.bin_drifts[drift_index, column], bins[index])
             _measure_cuts(levels, sums, variances, (level, table.tiers[0].bin_levels[PROFILE]), cuts[index])
             min_share = min(min_share, cuts[index, PASS_SHARE])
+            if weights[VALID] and not is_measure:
+                null_dispersions[index] = _measure_null_dispersion(levels, sums, table.tiers[0].bin_levels[PROFILE])
     own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
     ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
     passes_null = weights[VALID] > 0 and (not has_own_filter or own_shares[0] > 0)
@@ -214,6 +217,7 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
         is_discrete,
         column_weights,
         column_moments,
+        null_dispersions,
         bins,
         level_starts,
         *ranges,
@@ -234,6 +238,27 @@ def _describe_columns(model: PackedMixture, columns: np.ndarray) -> tuple[np.nda
             moments[index, 0] = item.bins.sums[1:].sum() / (item.bins.counts[1:].sum() + TINY)
             moments[index, 1] = item.variance
     return weights, moments
+
+
+@compile_inline
+def _measure_null_dispersion(levels: Levels, sums: np.ndarray, level: int) -> float:
+    """Return the variance of the measure's valid share v between the bins of `level`, over (v - v^2)^2, at most 1.
+
+    It comes from the products of successive differences, to which a trend or a step adds nothing.
+    """
+    start, stop = levels.starts[level], levels.starts[level + 1] - 1
+    row_count, valid_count, variance, total_weight = TINY, 0.0, 0.0, TINY
+    for index in range(start, stop):
+        row_count, valid_count = row_count + sums[index, 0, COUNT], valid_count + sums[index, 0, VALID]
+    row_variance = abs(valid_count / row_count * (1 - valid_count / row_count))
+    for index in range(start + 1, stop - 1):
+        before, own, after = sums[index - 1, 0], sums[index, 0], sums[index + 1, 0]
+        weight = min(before[COUNT], own[COUNT], after[COUNT])
+        if weight > 0:
+            share = own[VALID] / own[COUNT]
+            product = (share - before[VALID] / before[COUNT]) * (share - after[VALID] / after[COUNT])
+            variance, total_weight = variance + weight * (product - row_variance / own[COUNT]), total_weight + weight
+    return min(max(variance / (total_weight * row_variance**2 + TINY), 0), 1)
 
 
 @compile_inline

@@ -36,6 +36,7 @@ OVERALL = np.dtype(
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
+        ("valid_deviation", "f8"),  # Of the number of passing values, if the NULLs of cut bins are clustered.
         ("drift_count", "f8"),  # The standard deviation of the passing rows from drift within coarse bins.
         ("max_passing_count", "f8"),
         ("max_failing_count", "f8"),
@@ -150,7 +151,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 @compile_inline
 def clear_overall(overall: Record) -> None:
     overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = overall.cut_count = 0
-    overall.max_passing_count = overall.max_failing_count = 0
+    overall.max_passing_count = overall.max_failing_count = overall.valid_deviation = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
 
@@ -263,6 +264,9 @@ def sum_profile(
                 passing += sums[2, moment] - share * sums[3, moment]
             if is_cut and moment == SUM and filters.columns[index] != filters.columns[0]:
                 overall.slope += _TABLE_CORRECTION_ERROR * abs(passing - share * total)
+            if is_cut and moment == VALID:
+                deviation = np.sqrt(filters.null_dispersions[index - 1] * share * (1 - share))
+                overall.valid_deviation += deviation * total * abs(1 - total / count)
             sums[0, moment] += passing
             sums[1, moment] += total
     for moment in range(moment_count):

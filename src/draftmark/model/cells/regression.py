@@ -41,6 +41,7 @@ FIT = np.dtype(
 _PRODUCT_MOMENTS = np.array([[COUNT, VALID, SUM], [VALID, VALID, SUM], [SUM, SUM, SQUARE]])
 FLOAT16_ERROR = 2e-4  # The relative standard deviation of a stored sum.
 _RAKING_ITERATION_COUNT = 4
+_MIN_VALID_RATIO = 1e-6  # Of a cell's values to the mixture's, so that a cell without any has a mean.
 _RIDGE = 0.003  # Keeps the standardized shift of a nearly constant feature finite.
 
 
@@ -185,6 +186,12 @@ def _regress_answers(
         fit.interaction = interaction / interaction_count
         fit.rates[aggregate], fit.residuals[aggregate], fit.corrections[aggregate] = rate, abs(residual), correction
         fit.variances[aggregate], fit.shifts[aggregate] = feature_variance, weighted_shift / explained + sum_shift
-    valid_rate = max(fit.rates[VALID], 0.1 * table[-1, VALID])
+    min_rate = 0.1 * table[-1, VALID]
+    for column in range(count):  # Raking fits only rows, and a key may have far fewer values than its mixture.
+        index, moment, grid = features[column]
+        if moment == VALID:
+            ratio = max(time_slice.means[grid, index, VALID] / table[1 << index >> 1, VALID], _MIN_VALID_RATIO)
+            min_rate = min(min_rate, 0.1 * ratio * table[-1, VALID])
+    valid_rate = max(fit.rates[VALID], min_rate)
     mean = select_values(valid_rate == fit.rates[VALID], fit.rates[SUM] / valid_rate, mean)
     set_moments(fit.rates, max(fit.rates[COUNT], valid_rate), valid_rate, mean, variance)
