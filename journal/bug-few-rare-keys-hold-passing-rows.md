@@ -12,6 +12,9 @@ standard deviation √*D*, which averages over the empty ones. That covers 99.7%
 **Fix.** If one group in 1 + *D* has all the rows, its relative error is *D*. `assumed_keys.py` now uses the larger of √*D* and *D*
 for counts. This needs no stored sum, so it holds for text filters and on any number of hosts. Nothing changes below *D* = 1.
 
+If other lanes pass too, *D* is small, and only a lane's own totals can tell (`concentration`). They now include its NULLs in a
+filtered column: under `volume IS NULL`, 9 of 30 lanes without any volume had still missed.
+
 **Result.** Misses of `COUNT(*)` in the true groups, before and after, on 3M rows with simulated hosts:
 
 | Charter lanes, hosts, state | `cost > 10000` | `mode = 'charter'` | The same in a time range |
@@ -20,6 +23,9 @@ for counts. This needs no stored sum, so it holds for text filters and on any nu
 | 30, 36, streaming | 27, 0 | 14, 0 | 29, 0 |
 | 4, 64, settled | 4, 0 | 3, 0 | 4, 0 |
 
+**Failed attempt.** For `customer_id = X` by carrier, the cut bin's error was raised by the share of the column's variance that
+the keys explain. That share is near 0 for an identifier: 6 of about 950 groups missed with and without it.
+
 **Cost.** Under such a filter, rare lanes get about their hard limits: the median width rose from 27 rows to 76.
 
-**Test.** `test_rare_lanes_that_hold_all_passing_rows_are_covered` in `tests/model/test_concentrated_rows.py`.
+**Tests.** The first two in `tests/model/test_concentrated_rows.py`.

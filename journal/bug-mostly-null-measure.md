@@ -25,4 +25,7 @@ NULLs from the table's finer bins of the filtered column, and is about 0 for ran
 | `distance < 500` | 129 | 11 | 3, the worst by 3.3 half-widths |
 | `delay > 30` | 187 | 5 | 2 |
 
+**Cost.** On `freight`, `shipments_3` and `cdn_requests` (3M rows, seed 81, 1 and 64 hosts, both states), the certified share of
+cells with 10,000+ rows went from 48.04% to 48.01%. Training is unchanged.
+
 **Tests.** `tests/model/test_concentrated_rows.py` has one for each cause, and `test_error_terms.py` one for the term.

@@ -475,7 +475,7 @@ def cause_excess_attribution(table):
     return table.format_queries("x = 0", query_count=1)
 
 
-@register_scenario()
+@register_scenario("evidence")
 def cause_concentration(table):
     table.accounts = (10_000 * table.noise).astype(np.int64)
     table.x = table.draw_effects(table.accounts)

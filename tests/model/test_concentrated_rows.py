@@ -8,6 +8,7 @@ import pytest
 
 from draftmark.model.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TextCondition
+from tests.model.local_table import LocalTable
 from tests.model.model_helpers import draw_zipf, encode_text, infer_table, list_misses, train_model
 
 ROW_COUNT = 1_500_000
@@ -31,6 +32,7 @@ def build_charter_table(host_count):
         "mode": encode_text(modes),
         "cost": np.where(is_charter, 60_000, 200) * random.lognormal(0, 0.3, ROW_COUNT),
         "weight": random.lognormal(4, 0.8, ROW_COUNT),
+        "volume": pa.array(random.random(ROW_COUNT), mask=is_charter | (random.random(ROW_COUNT) < 0.05)),
     }
     return train_table(columns, host_count)
 
@@ -43,6 +45,16 @@ def test_rare_lanes_that_hold_all_passing_rows_are_covered(predicate, host_count
     aggregation = Aggregation(predicate, (ColumnKey("lane"),), (Measure("count", None), Measure("sum", "weight")))
     misses, cell_count = list_misses(*build_charter_table(host_count), aggregation)
     assert cell_count == 60 and len(misses) <= 0.05 * cell_count
+
+
+@pytest.mark.parametrize("host_count", [1, 36])
+def test_rare_lanes_with_only_nulls_are_covered_among_lanes_with_few(host_count):
+    model_set, rows = build_charter_table(host_count)
+    sql = "SELECT lane, COUNT(*) FROM events WHERE volume IS NULL GROUP BY 1"
+    misses, _ = list_misses(
+        model_set, rows, LocalTable(model_set.schema, rows, model_set).plan_query(sql).aggregations[0]
+    )
+    assert not [lane for (lane,), *_ in misses if int(lane) in range(1500, 6000, 150)]
 
 
 def assert_temperature_covered(random, lanes, columns, predicate):

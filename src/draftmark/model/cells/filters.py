@@ -60,7 +60,8 @@ class Filters(NamedTuple):
     is_category: np.ndarray  # [filter]
     is_discrete: np.ndarray  # [filter]: whether it accepts or rejects single values, as any filter of a category does.
     column_weights: np.ndarray  # [filter, moment]: as `weights`, of its column. All are 0 if that has no sums.
-    column_moments: np.ndarray  # [filter, (mean, variance)]: of such a column in the table.
+    # [filter, (mean, variance, valid share, pass rate of its NULLs less that of its values)]: of such a column.
+    column_moments: np.ndarray
     null_dispersions: np.ndarray  # [filter], from `_measure_null_dispersion`.
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
@@ -209,7 +210,7 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
     own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
     ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
     passes_null = weights[VALID] > 0 and (not has_own_filter or own_shares[0] > 0)
-    column_weights, column_moments = _describe_columns(model, conditions.columns)
+    column_weights, column_moments = _describe_columns(model, conditions)
     filters = Filters(
         weights,
         columns,
@@ -228,15 +229,20 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
 
 
 @compile_kernel
-def _describe_columns(model: PackedMixture, columns: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def _describe_columns(model: PackedMixture, conditions: Conditions) -> tuple[np.ndarray, np.ndarray]:
     """Return the `column_weights` and `column_moments` of Filters."""
-    weights, moments = np.empty((len(columns), SQUARE), np.int64), np.zeros((len(columns), 2))
+    columns = conditions.columns
+    weights, moments = np.empty((len(columns), SQUARE), np.int64), np.zeros((len(columns), 4))
     for index, column in enumerate(columns):
         item = model.columns[column]
         weights[index, COUNT], weights[index, VALID], weights[index, SUM] = item.weights
         if item.weights[SUM]:
-            moments[index, 0] = item.bins.sums[1:].sum() / (item.bins.counts[1:].sum() + TINY)
-            moments[index, 1] = item.variance
+            null_count, valid_count = item.bins.counts[0], item.bins.counts[1:].sum() + TINY
+            shares = get_shares(conditions, index)
+            passing_count = count_passing_rows(model, column, shares) - null_count * shares[0]
+            moments[index, 0], moments[index, 1] = item.bins.sums[1:].sum() / valid_count, item.variance
+            moments[index, 2] = valid_count / (valid_count + null_count)
+            moments[index, 3] = shares[0] - passing_count / valid_count
     return weights, moments
 
 

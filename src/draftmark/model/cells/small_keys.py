@@ -20,7 +20,7 @@ from draftmark.model.cells.groups import (
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
 from draftmark.model.cells.time_slices import Totals, compute_rounding_variance, compute_shared_variation
-from draftmark.model.format.model import SUM, TOTALS, VALID
+from draftmark.model.format.model import COUNT, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline
 from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, enumerate_lanes, gather_vector
 from draftmark.model.simd.vectors import Vector, convert_like
@@ -108,17 +108,23 @@ def _gather_weight(request: Request, tier: Record, keys: np.ndarray, first: int,
 def measure_key_distances(request: Request, tier: Record, keys: np.ndarray, first: int) -> Vector:
     """Return how far the totals of the `keys` from `first` on show them to differ from the table in a filtered column.
 
-    That is the squared standardized distance of their means beyond noise, up to 1.
+    That is the squared standardized distance of their means, or the change of the pass rate that their NULLs cause,
+    each beyond noise and up to 1.
     """
     distance = 0.0 * enumerate_lanes()
     for index, weights in enumerate(request.filters.column_weights):
         if weights[SUM]:
-            (mean, variance), count = (
+            (mean, variance, valid_share, null_effect), count = (
                 request.filters.column_moments[index],
                 _gather_weight(request, tier, keys, first, weights[VALID]),
             )
             square = (_gather_weight(request, tier, keys, first, weights[SUM]) - count * mean) ** 2 / (variance + TINY)
             distance = max(distance, (square - _EXCESS_CHI_SQUARE * count) / max(count, 1) ** 2)
+            if weights[VALID]:
+                row_count = _gather_weight(request, tier, keys, first, weights[COUNT])
+                noise = _EXCESS_CHI_SQUARE * row_count * valid_share * (1 - valid_share)
+                square = max((count - row_count * valid_share) ** 2 - noise, 0)
+                distance = max(distance, abs(null_effect) * math.sqrt(square) / max(row_count, 1))
     return min(distance, 1)
 
 
