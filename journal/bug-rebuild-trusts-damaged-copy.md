@@ -17,3 +17,7 @@ revision in a file of 0.3.0 stays undetected.
 
 **Test.** `tests/coordinator/test_database.py`, `test_shard_records_with_a_flipped_bit_are_not_read` and
 `test_damaged_records_without_a_checksum_are_outvoted`.
+
+The independent test of this fix rebuilt three real nodes under load three times, each with other damaged files on one node, and lost
+nothing. It found that [damage to SQLite's log](bug-copy-log-hides-damage.md) went unnoticed. The command also told the operator to start
+a running node with a damaged copy "on an empty directory if the data is lost"; it now says that the node replaces the copy.

@@ -10,7 +10,7 @@ from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
-from draftmark.node.coordinator_copy import ShardRecordFile, read_shard_records
+from draftmark.node.coordinator_copy import ShardRecordFile, read_copy, read_shard_records
 from draftmark.node.data_directory import DataDirectory
 from tests.views.harness import run_scenario, wait_until
 
@@ -33,6 +33,19 @@ def test_gateway_neither_acknowledges_nor_uses_a_write_until_two_of_three_nodes_
                 assert database.read_snapshot()["future_feature/key"] == entry
 
     run_scenario(tmp_path, scenario)
+
+
+def test_damaged_log_of_a_killed_node_does_not_turn_its_copy_into_an_earlier_one(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        for value in (b"first value", b"second value"):
+            await cluster.context.coordinator.commit_transaction({}, {"future_feature/key": value})
+        copy_path = DataDirectory(cluster.directory / "node-0").coordinator_copy_path
+        for path in copy_path.parent.glob(f"{copy_path.name}*"):
+            (tmp_path / path.name).write_bytes(path.read_bytes().replace(b"second value", b"second valud"))
+        assert not read_copy(tmp_path / copy_path.name)
+
+    monkeypatch.setattr("draftmark.coordinator.copies.CopyClient.run_refreshes", lambda _: asyncio.Event().wait())
+    run_scenario(tmp_path, scenario, node_count=1)
 
 
 def test_replica_observes_an_election_at_once_and_new_voters_once_they_are_on_disk(tmp_path):

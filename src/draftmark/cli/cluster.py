@@ -205,7 +205,8 @@ def rebuild_coordinator(
         click.echo(f"The coordinator is rebuilt, with {len(plan.values)} records.")
         if plan.missing_node_ids and not directory:
             node_ids = rebuild.format_node_ids(plan.missing_node_ids)
-            click.echo(f"Start {node_ids}, on an empty directory if the data is lost. Their shards wait for them.")
+            click.echo(f"{node_ids} did not answer, or had a damaged copy, which a running node replaces by itself.")
+            click.echo("Start those that are stopped, on an empty directory if the data is lost. Their shards wait.")
 
     if directory:
         local.rebuild_local_coordinator(directory, run_rebuild)

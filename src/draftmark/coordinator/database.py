@@ -77,6 +77,10 @@ class EntryDatabase:
         hashes |= changed_hashes
         self._version, self._hashes, self._entries_checksum = _SCHEMA_VERSION, hashes, checksum
 
+    def checkpoint_log(self) -> None:
+        """Empty the write-ahead log. SQLite treats a damaged frame as its end, and omits commits without an error."""
+        self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
     def close(self) -> None:
         self._connection.close()
 

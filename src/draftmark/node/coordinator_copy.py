@@ -182,7 +182,8 @@ class _CopyService:
         self._database = self._database or self._open_database()
         try:
             self._database.write_changes(changes, snapshot.revision, replaces_all=not previous.revision)
-        except sqlite3.Error:  # The transaction was rolled back. The next update verifies the file.
+            self._database.checkpoint_log()
+        except sqlite3.Error:  # The next update verifies the file, and replaces every entry.
             self._database.close()
             self._database = None
             raise
