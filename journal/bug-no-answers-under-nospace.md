@@ -12,3 +12,5 @@ little, since the alarm stops elections and ticks.
 **Cost.** The replicas of a restarted node stay closed until the alarm is disarmed.
 
 **Test.** `test_restarted_cluster_answers_while_the_coordinator_refuses_writes` in `tests/views/test_lost_coordinator_data.py`.
+
+`test_node_opens_its_replicas_while_the_coordinator_refuses_writes` in `tests/replication/test_replaced_node.py` is expected to fail.

@@ -30,3 +30,6 @@ in as many domains as a write has copies. Starting, replacing or draining one en
 
 **Test.** `tests/views/test_lost_coordinator_data.py`, and
 `test_command_ends_when_the_coordinator_loses_its_data_or_returns_to_an_earlier_state` in `tests/coordinator/test_fence.py`.
+
+The independent test of this fix restarted real clusters after growth, removals, and upgrades from killed 0.2.0 and 0.3.0, each with one
+node missing at first. All rows were stored once. With three of six nodes absent, `drain-node` on a dead one ended the wait.

@@ -15,5 +15,13 @@ disk.
 **Cost.** One more file and record field. A shard with two old or lost disks stops until one returns, or until `recover-shard`.
 So does a shard whose only replica is on an old disk.
 
-**Test.** The last three tests in `tests/replication/test_replaced_node.py`. The last one covers the task that answers probes, whose
+**Test.** `tests/replication/test_replaced_node.py`. One of its tests covers the task that answers probes, whose
 failure went unnoticed and now stops the node.
+
+The independent test of this fix killed every process of a real cluster ten times during a registration, and restarted it without one,
+two and all of its disks. It needed no override and lost no row.
+
+**Open.** Two of three nodes then started without their disks while the third kept running. Its one primary activated both empty
+directories. Once the disks were back, the other two shards needed `recover-shard`, which lost no row; 0.3.0 resumed by itself. A fix
+needs an activation per shard, and was not built.
+`test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard` is expected to fail.

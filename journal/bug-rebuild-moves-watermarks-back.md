@@ -25,3 +25,10 @@ without two of a shard's three domains answers nothing until that shard is back.
 
 **Test.** `test_rebuild_without_one_node_continues_from_the_last_view_and_its_models` and the two other tests of a rebuild without nodes, in
 `tests/views/test_lost_coordinator_data.py`.
+
+The independent test of this fix rebuilt real clusters without one of three nodes and without two of five; no watermark went back.
+
+**Open.** That test then let one of three nodes serve `partial` answers alone, and rebuilt from the other two, with clocks 10 minutes
+behind. No shard went back, but the overall watermark did, by 18 s. The two disks are the same however long the survivor served, so no
+rebuild can know its last tick. Only a frozen watermark would avoid that, against the promise that it advances while shards lag.
+The case `checks_watermark` of `test_rebuild_without_the_only_node_that_was_reachable_moves_no_shard_back` is expected to fail.

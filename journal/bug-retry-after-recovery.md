@@ -12,7 +12,7 @@ a batch that finished in them is refused with `already_exists`.
 
 If the record is lost: each piece carries its batch's key, which its shard archives. A surviving row thus implies a surviving key.
 A recovered home shard makes the gateway ask every shard for the key before it stores a piece. A batch that is found gets the
-record of an abandoned one, and the same refusal. This also covers a record whose finish alone was lost. A stream's batch counts as
+record of an abandoned one, and the same refusal. This also covers a record whose finish alone was lost. A stream's [finished](bug-unfinished-stream-batch-skipped.md) batch counts as
 stored in both cases, so that the stream continues.
 
 **Rejected.** One second record can be lost with the first. Keeping the keys in the home records' archives would multiply the files
@@ -26,3 +26,10 @@ that had no row on the shard.
 
 **Test.** `test_retry_of_a_partly_lost_batch_stores_no_row_twice` in `tests/views/test_recovered_shards.py`, and
 `test_keys_of_pieces_outlast_their_release_and_a_restart` in `tests/store/test_deduplication.py`.
+
+The independent test of this fix recovered two of four shards under load and resent 116 batches: 41 were refused, and no row was stored
+twice. It found gaps for [damaged segments](bug-lost-segment-acknowledged.md) and [restored keys](bug-restored-keys-lost.md).
+
+**Open.** No other shard has the keys of batches that 0.3.0 stored. That of a stream's batch expires after 25 hours; keeping it would add
+56 bytes per second, partition and shard without limit. `test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice` is
+expected to fail.

@@ -13,3 +13,6 @@ two nodes are up.
 **Cost.** "Healthy" comes one audit and one view later after such growth.
 
 **Test.** `tests/views/test_safe_stop.py`.
+
+The independent test of this fix killed the first node of a real cluster as soon as its growth was "Healthy". A gateway with an empty
+cache answered `complete`. Under ingest, 60 of 60 samples of the status counted no shard.

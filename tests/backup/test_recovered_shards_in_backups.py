@@ -5,11 +5,31 @@ import shutil
 import pytest
 
 from draftmark.errors import DraftmarkError
-from draftmark.replication.override import LostTicks, record_lost_ticks
+from draftmark.node.hosted_replica import HostedReplica
+from draftmark.replication.override import LostTicks, force_recovery, record_lost_ticks
 from tests.backup.harness import Operator, run_operator
 from tests.views.harness import run_scenario, wait_until
-from tests.views.test_recovered_shards import build_rows, lose_changes, wait_for_complete_view
+from tests.views.test_recovered_shards import build_rows, lose_changes, wait_for_complete_view, write_keyed_batch
 from tests.views.test_successors import count_exactly, open_sql_runner
+
+
+def select_key_per_home(writer, schema, prefix="permanent:"):
+    keys, maps = [f"{prefix}{index}" for index in range(100)], writer._get_routing_maps(schema)
+    return list({writer._locate_home(schema, key, maps)[1]: key for key in keys}.values())
+
+
+async def assert_refusals(cluster, schema, keys):
+    for key in keys:
+        with pytest.raises(DraftmarkError, match="recovery"):
+            await write_keyed_batch(cluster, schema, key)
+
+
+async def replace_table_from_backup(operator):
+    shutil.rmtree(operator.cluster.directory / "backup", ignore_errors=True)
+    await operator.write_backup()
+    await operator.run_sql("DROP TABLE events")
+    await operator.restore_backup()
+    return (await operator.read_tables())["events"]
 
 
 def test_recovery_does_not_affect_a_table_that_is_restored_from_an_earlier_backup(tmp_path):
@@ -35,8 +55,7 @@ def test_partly_lost_batches_are_refused_after_a_restore(tmp_path):
 
         schema, writer = await cluster.create_table(), cluster._writer
         await cluster.insert_rows(schema, 1)
-        keys, maps = [f"permanent:{index}" for index in range(100)], writer._get_routing_maps(schema)
-        keys = {writer._locate_home(schema, key, maps)[1]: key for key in keys}.values()
+        keys = select_key_per_home(writer, schema)
         async with lose_changes(cluster, [0]):
             for key in (*keys, "permanent:stream:key"):
                 await write_batch(key)
@@ -53,3 +72,55 @@ def test_partly_lost_batches_are_refused_after_a_restore(tmp_path):
             assert await count_exactly(run_sql) == row_count
 
     run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_restore(tmp_path, is_restored_again):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        for key in (keys := select_key_per_home(cluster._writer, schema)):
+            await write_keyed_batch(cluster, schema, key)
+        async with open_sql_runner(cluster) as run_sql:
+            async with lose_changes(cluster, [0]):
+                schema = await replace_table_from_backup(operator := Operator(cluster, run_sql))
+            await wait_for_complete_view(cluster)
+            if is_restored_again:
+                schema = await replace_table_from_backup(operator)
+            await assert_refusals(cluster, schema, keys)
+            for key in select_key_per_home(cluster._writer, schema, "permanent:new"):
+                await write_keyed_batch(cluster, schema, key)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_only_batches_in_the_ticks_of_a_lost_segment_are_refused(tmp_path, monkeypatch):
+    def record_replica(replica, *arguments):
+        initialize_replica(replica, *arguments)
+        replicas.append(replica)
+
+    async def scenario(cluster):
+        schema, keys, ticks = await cluster.create_table(), ["permanent:first", "permanent:lost", "permanent:last"], {}
+        for key in keys:
+            ticks[key] = await write_keyed_batch(cluster, schema, key)
+            await cluster.acquire_view(ticks[key][1])
+            await replicas[0].refresh_checkpoint()
+        _, segment, _ = replicas[0].store._checkpoint.segments[schema.table_id]
+        await cluster.stop_nodes("node-0")
+        segment.file.path.write_bytes(b"damaged")
+        await force_recovery(cluster.coordinator, 0, "node-0")
+        cluster.start_node("node-0")
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1))
+        await cluster.context.topology.refresh()
+        async with open_sql_runner(cluster) as run_sql:
+            for is_restored in (False, True):
+                if is_restored:
+                    schema = await replace_table_from_backup(Operator(cluster, run_sql))
+                await assert_refusals(cluster, schema, keys[1:2])
+                for key in keys[::2]:
+                    assert await write_keyed_batch(cluster, schema, key) == ticks[key]
+                assert await count_exactly(run_sql) == 1999
+
+    initialize_replica, replicas = HostedReplica.__init__, []
+    monkeypatch.setattr(HostedReplica, "__init__", record_replica)
+    run_scenario(tmp_path, scenario, node_count=1)

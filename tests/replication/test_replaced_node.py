@@ -7,7 +7,7 @@ import pytest
 
 from draftmark.controller.election import run_controller_election
 from draftmark.coordinator.records import CONTROLLER_KEY
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import RpcClient
@@ -140,3 +140,30 @@ async def test_node_stops_if_it_can_no_longer_answer_probes(cluster, monkeypatch
     monkeypatch.setattr("draftmark.node.replica_host.answer_probes", fail)
     with pytest.raises(RuntimeError, match="probe failure"):
         await asyncio.wait_for(cluster.run_node("a", cluster.directory / "a"), 30)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each process must write its registration")
+@with_cluster
+async def test_node_opens_its_replicas_while_the_coordinator_refuses_writes(cluster, monkeypatch):
+    async def refuse_write(*_):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "database space exceeded")
+
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    monkeypatch.setattr(cluster.coordinator, "commit_transaction", refuse_write)
+    await asyncio.wait_for(cluster.start_nodes("c"), 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an activation outdates every replica of the other disk")
+@with_cluster
+async def test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard(cluster):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+    await cluster.stop_nodes(*"abc")
+    cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", cluster.directory / "unmounted"))
+    await wait_until(lambda: "c" in cluster.hosts)
+    await wait_until(cluster.hosts["c"]._activator.request_activation)  # As the primary of another shard would.
+    await cluster.stop_nodes("c")
+    await cluster.start_nodes("c")
+    assert cluster.hosts["c"]._replicas[0].state.is_intact

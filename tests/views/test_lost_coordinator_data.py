@@ -20,7 +20,7 @@ from draftmark.coordinator import copies
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
-from draftmark.coordinator.records import REFUSAL_KEY, VIEW_KEY
+from draftmark.coordinator.records import REFUSAL_KEY, TICK_KEY, VIEW_KEY, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.ingest.routing_maps import RoutingMaps
@@ -286,6 +286,8 @@ def test_coordinator_without_its_last_write_is_not_accepted_while_the_holders_ar
                 for node_id in node_ids:
                     cluster.start_node(node_id)
                     await wait_until(partial(fetch_evidence, node_id))
+            await context.topology.refresh()
+            assert "node-0" in await context.copies._list_missing_holders()
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(context.copies.wait_for_acceptance(), 1)
             shutil.rmtree(tmp_path / "node-0")
@@ -335,7 +337,11 @@ def test_node_on_the_directory_of_another_does_not_refuse_the_coordinator(tmp_pa
     run_scenario(tmp_path, scenario, node_count=1)
 
 
-def test_rebuild_without_the_only_node_that_was_reachable_moves_no_shard_back(tmp_path, monkeypatch):
+LOST_WATERMARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the missing node has the last tick")
+
+
+@pytest.mark.parametrize("checks_watermark", [False, pytest.param(True, marks=LOST_WATERMARK)])
+def test_rebuild_without_the_only_node_that_was_reachable_moves_no_shard_back(tmp_path, monkeypatch, checks_watermark):
     async def scenario(cluster):
         async def stop_nodes_and_copy_view(*arguments):
             monkeypatch.setattr(copies.CopyClient, "copy_view", copy_view)
@@ -346,10 +352,16 @@ def test_rebuild_without_the_only_node_that_was_reachable_moves_no_shard_back(tm
         await cluster.context.copies.refresh_copies()
         monkeypatch.setattr(copies.CopyClient, "copy_view", stop_nodes_and_copy_view)
         await waiting.wait_until(lambda: len(cluster.views.latest_view.lagging_shards) == 3, TIMEOUT_S)
+        if checks_watermark:  # The first tick may have been issued before the nodes stopped.
+            tick = cluster.views.latest_view.tick
+            await waiting.wait_until(lambda: cluster.views.latest_view.tick > tick, TIMEOUT_S)
         await cluster.stop_nodes(*set(cluster.node_ids) - set(stopped_ids))
         await rebuild_from_nodes(cluster, stopped_ids)
         entry = await cluster.coordinator.read_entry(RECOVERY_VIEW_KEY)
         assert decode_view(entry.value, ViewRecord).tick >= max(cluster.views.latest_view.lagging_shards.values())
+        if checks_watermark:  # A controller whose clock is behind continues from this tick.
+            entry = await cluster.coordinator.read_entry(TICK_KEY)
+            assert decode_record(entry.value, int) >= cluster.views.latest_view.tick
 
     copy_view, stopped_ids = copies.CopyClient.copy_view, []
     monkeypatch.setattr(deltas, "LAG_TIMEOUT_S", 10)

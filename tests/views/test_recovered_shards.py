@@ -13,9 +13,11 @@ from draftmark.controller import deletions
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.table_records import DELETIONS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest import writer
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
+from draftmark.storage import shard_state
 from draftmark.storage.commands import PurgeRows, encode_entry
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import count_exactly, open_sql_runner
@@ -118,16 +120,24 @@ def build_rows(schema):
     return pa.table([pa.array(map(str, range(999))).dictionary_encode(), [1.0] * 999], schema=schema.to_arrow())
 
 
+async def write_keyed_batch(cluster, schema, key):
+    return await wait_until(lambda: cluster._writer.write_batch(schema, build_rows(schema), key))
+
+
+async def create_table_with_home(cluster, monkeypatch, home_shard_id):
+    schema, locate_home = await cluster.create_table(), cluster._writer._locate_home
+    await cluster.insert_rows(schema, 1)
+    monkeypatch.setattr(cluster._writer, "_locate_home", lambda *each: (locate_home(*each)[0], home_shard_id))
+    return schema
+
+
 @pytest.mark.parametrize("is_record_lost", [False, True])
 def test_retry_of_a_partly_lost_batch_stores_no_row_twice(tmp_path, monkeypatch, is_record_lost):
     async def scenario(cluster):
         async def write_batch(key):
-            return await wait_until(lambda: cluster._writer.write_batch(schema, build_rows(schema), key))
+            return await write_keyed_batch(cluster, schema, key)
 
-        schema, locate_home = await cluster.create_table(), cluster._writer._locate_home
-        await cluster.insert_rows(schema, 1)
-        home_shard_id = 0 if is_record_lost else 1
-        monkeypatch.setattr(cluster._writer, "_locate_home", lambda *each: (locate_home(*each)[0], home_shard_id))
+        schema = await create_table_with_home(cluster, monkeypatch, 0 if is_record_lost else 1)
         async with lose_changes(cluster, [0]):
             for key in ("key", "permanent:key", "permanent:stream:key"):
                 await write_batch(key)
@@ -147,4 +157,44 @@ def test_retry_of_a_partly_lost_batch_stores_no_row_twice(tmp_path, monkeypatch,
             await write_batch("permanent:key")
             assert await count_exactly(run_sql) == 999
 
+    run_scenario(tmp_path, scenario)
+
+
+def test_unfinished_stream_batch_whose_record_is_lost_is_not_acknowledged(tmp_path, monkeypatch):
+    def interrupt_batch(*_):
+        raise InterruptedError
+
+    async def scenario(cluster):
+        schema = await create_table_with_home(cluster, monkeypatch, 0)
+        async with lose_changes(cluster, [0]):
+            with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+                patch.setattr(writer, "FinishBatch", interrupt_batch)
+                await write_keyed_batch(cluster, schema, "permanent:stream:key")
+        with pytest.raises(DraftmarkError, match="recovery of shard-0") as refusal:
+            await write_keyed_batch(cluster, schema, "permanent:stream:key")
+        assert refusal.value.code == ErrorCode.ALREADY_EXISTS
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shards keep the key of a stream's batch for 25 hours")
+def test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await create_table_with_home(cluster, monkeypatch, 0)
+        async with lose_changes(cluster, [0]):
+            await write_keyed_batch(cluster, schema, "permanent:stream:key")
+        await wait_for_complete_view(cluster)
+        async with open_sql_runner(cluster) as run_sql:
+            row_count = await count_exactly(run_sql)
+            await write_keyed_batch(cluster, schema, "permanent:stream:key")
+            final_row_count = await count_exactly(run_sql)
+        assert final_row_count in (row_count, 1000)
+
+    def find_key_after_retention(state, command, find_archived_key):
+        age_us = state.age_us + shard_state.BATCH_RETENTION_US
+        state.stored_keys = {key: each for key, each in state.stored_keys.items() if each.expiry_age_us > age_us}
+        return find_key(state, command, lambda key, _: find_archived_key(key, age_us))
+
+    find_key = shard_state.ShardState._find_stored_key
+    monkeypatch.setattr(shard_state.ShardState, "_find_stored_key", find_key_after_retention)
     run_scenario(tmp_path, scenario)

@@ -23,6 +23,7 @@ from draftmark.tasks import gather_bounded
 _WRITE_TIMEOUT_S = 30.0
 _RECORDS_PER_ENTRY = 50_000
 _MAX_BUFFERED_RECORD_BYTES = 64 << 20
+_KEY_COPY_COUNT = 4  # Restored rows carry no keys, so this many other shards keep each one for an override of its home.
 
 
 async def import_batch_records(
@@ -52,9 +53,14 @@ async def import_batch_records(
                 records["key"][:, 0] ^= np.uint64(mask_change)
                 for ticks in (records["first_tick"], records["last_tick"]):
                     np.maximum(ticks - tick_offset, 1, out=ticks, where=ticks > 0)
-                homes = np.array(home_shard_ids)[records["key"][:, 1] % len(home_shard_ids)]
-                calls = (_send_records(shard_client, key, records[homes == key]) for key in home_shard_ids)
-                await gather_bounded(calls, 16)
+                shard_count = len(home_shard_ids)
+                # Shards with adjacent ids tend to share nodes.
+                for offset in {index * shard_count // (_KEY_COPY_COUNT + 1) for index in range(_KEY_COPY_COUNT + 1)}:
+                    ids = np.roll(home_shard_ids, offset)[records["key"][:, 1] % shard_count]
+                    calls = (
+                        _send_records(shard_client, key, records[ids == key], offset > 0) for key in home_shard_ids
+                    )
+                    await gather_bounded(calls, 16)
 
 
 def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.ndarray:
@@ -65,9 +71,9 @@ def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.nd
     return selected[np.argsort(selected["first_tick"], kind="stable")]  # A key's last imported record counts.
 
 
-async def _send_records(shard_client: ShardClient, shard_id: int, records: np.ndarray) -> None:
+async def _send_records(shard_client: ShardClient, shard_id: int, records: np.ndarray, is_keys_only: bool) -> None:
     for start in range(0, len(records), _RECORDS_PER_ENTRY):
-        entry = encode_entry([ImportRecords(records[start : start + _RECORDS_PER_ENTRY].tobytes())])
+        entry = encode_entry([ImportRecords(records[start : start + _RECORDS_PER_ENTRY].tobytes(), is_keys_only)])
         await shard_client.call_primary(shard_id, WRITE, WriteRequest(shard_id, memoryview(entry)), _WRITE_TIMEOUT_S)
 
 

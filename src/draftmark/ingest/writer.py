@@ -304,9 +304,8 @@ class BatchWriter:
                     )
                 self._check_not_lost(batch, result)
                 return result.first_tick, result.last_tick
-            if batch.batch_key and result.may_have_lost_record and (tick := await self._find_stored_key(batch, result)):
-                is_retry, last_tick = True, tick if batch.is_stream else ABANDONED_TICK  # See `_check_not_lost`.
-                finish = FinishBatch(batch_key, result.routing.batch_id, tick, last_tick, True, is_permanent)
+            if batch.batch_key and result.may_have_lost_record and (lost := await self._find_stored_key(batch, result)):
+                is_retry, finish = True, FinishBatch(batch_key, result.routing.batch_id, *lost, True, is_permanent)
                 await self._dispatcher.submit_command(home_shard_id, finish)
                 continue
             renew = partial(self._dispatcher.submit_command, home_shard_id, replace(open_command, creates_record=False))
@@ -330,8 +329,8 @@ class BatchWriter:
             await asyncio.shield(finished)
         return finish.first_tick, finish.last_tick
 
-    async def _find_stored_key(self, batch: _Batch, record: BatchOpened) -> int:
-        """Return the last tick with rows that the pieces of `record` would duplicate, or 0."""
+    async def _find_stored_key(self, batch: _Batch, record: BatchOpened) -> tuple[int, int] | None:
+        """Return the ticks with which to finish `record`, if its pieces would duplicate rows."""
         shard_ids = list(self._context.topology.shards)
         if unwritable_ids := self._dispatcher.list_unwritable_shards():
             message = (
@@ -340,18 +339,24 @@ class BatchWriter:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         command = FindStoredKey(batch.batch_key, record.routing.batch_id)
         results = await asyncio.gather(*(self._dispatcher.submit_command(key, command) for key in shard_ids))
-        tick = max(each.ticks[0] or 0 for each in results if isinstance(each, RowsAppended))
-        return tick if tick > batch.schema.truncated_tick else 0
+        shard_ticks = [each.ticks for each in results if isinstance(each, RowsAppended)]
+        if (tick := max(ticks[0] or 0 for ticks in shard_ticks)) <= batch.schema.truncated_tick:
+            return None
+        # See `_check_not_lost`. An unfinished batch may also lack its rows for shards that have lost nothing.
+        return tick, tick if batch.is_stream and any(ticks[1] for ticks in shard_ticks) else ABANDONED_TICK
 
     def _check_not_lost(self, batch: _Batch, record: BatchFinished) -> None:
         """A stream is exempt: it retries only its last batch, and must continue after the accepted loss."""
         if batch.is_stream:
             return
-        origin, tick = batch.schema.origin, record.last_tick
-        if origin and tick <= origin.tick - origin.tick_offset:  # A restore has stored the rows again.
-            tick = origin.finished_tick
-        lost_ticks = list_lost_ticks(self._context.topology)
-        shards = [f"shard-{each.shard_id}" for each in lost_ticks if each.after_tick < tick <= each.through_tick]
+        origin, ticks = batch.schema.origin, (record.first_tick, record.last_tick)
+        if origin and record.last_tick <= origin.tick - origin.tick_offset:  # A restore has stored the rows again.
+            ticks = (0, origin.finished_tick)
+        shards = [
+            f"shard-{each.shard_id}"
+            for each in list_lost_ticks(self._context.topology)
+            if each.table_id in ("", batch.schema.table_id) and each.affects_batches(*ticks)
+        ]
         if shards or record.last_tick == LOST_TICK:
             raise DraftmarkError(
                 ErrorCode.ALREADY_EXISTS,

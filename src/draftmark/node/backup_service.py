@@ -145,13 +145,22 @@ def _select_records(records: np.ndarray, owner_tags: np.ndarray, period: QuietPe
 
 def _mark_lost_records(records: np.ndarray, lost_ticks: list[LostTicks], schemas: list[TableSchema]) -> np.ndarray:
     """Set LOST_TICK in `records` as `BatchWriter._check_not_lost` would decide, and return the mask of those."""
-    ticks, is_lost = records["last_tick"].copy(), np.zeros(len(records), np.bool_)
+
+    def select_owned_records(schema: TableSchema) -> np.ndarray:
+        return np.isin(records["expiry_age_us"], list(map(compute_owner_tag, schema.record_owner_ids)))
+
+    first_ticks, last_ticks = records["first_tick"].copy(), records["last_tick"].copy()
     for schema in schemas if lost_ticks else ():
         if origin := schema.origin:
-            is_owned = np.isin(records["expiry_age_us"], list(map(compute_owner_tag, schema.record_owner_ids)))
-            ticks[is_owned & (ticks <= origin.tick - origin.tick_offset)] = origin.finished_tick
+            is_restored = select_owned_records(schema) & (last_ticks <= origin.tick - origin.tick_offset)
+            first_ticks[is_restored], last_ticks[is_restored] = 0, origin.finished_tick
+    is_lost, schemas_by_id = np.zeros(len(records), np.bool_), {each.table_id: each for each in schemas}
     for lost in lost_ticks:
-        is_lost |= (lost.after_tick < ticks) & (ticks <= lost.through_tick)
+        is_affected = lost.affects_batches(first_ticks, last_ticks)
+        if not lost.table_id:
+            is_lost |= is_affected
+        elif owner := schemas_by_id.get(lost.table_id):  # The records of ordinary keys name no table.
+            is_lost |= is_affected & (select_owned_records(owner) | (records["expiry_age_us"] < MIN_OWNER_TAG))
     records["last_tick"][is_lost] = LOST_TICK
     return is_lost
 
@@ -247,8 +256,8 @@ class _BackupService:
 
         def generate_records() -> Iterator[np.ndarray]:
             for part in stored_keys:  # They stand for the records that their home shards may have lost.
-                records = part.copy()
-                yield _select_records(records[_mark_lost_records(records, lost_ticks, [])], tags, period, state.age_us)
+                is_lost = _mark_lost_records(records := part.copy(), lost_ticks, schemas)
+                yield _select_records(records[is_lost], tags, period, state.age_us)
             for part in chain(archived_records, [pack_records(state.finished_records | abandoned)]):
                 _mark_lost_records(records := _select_records(part, tags, period, state.age_us), lost_ticks, schemas)
                 yield records

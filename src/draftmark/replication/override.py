@@ -1,6 +1,7 @@
 """The operator's override for a shard that cannot form a recovery quorum."""
 
 from collections.abc import Collection
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -24,6 +25,11 @@ class LostTicks(msgspec.Struct, frozen=True):
     shard_id: int
     after_tick: int
     through_tick: int
+    table_id: str = ""  # Set if only this table's rows are lost, with damaged files.
+
+    def affects_batches(self, first_tick: Any, last_tick: Any) -> Any:
+        """Takes integers or arrays. A batch that finished after the override has sent its missed pieces again."""
+        return (self.after_tick < last_tick) & ((first_tick if self.table_id else last_tick) <= self.through_tick)
 
 
 def list_lost_ticks(topology: Topology) -> list[LostTicks]:

@@ -1,6 +1,7 @@
 """Checkpoints: immutable durable states of a store, and the blocking steps from one to the next."""
 
 import logging
+import struct
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -117,11 +118,18 @@ def remove_damaged_files(directory: Path, shard_id: int, quarantine_directory: P
             return False
         return True
 
-    tables = [
-        TableInfo(table.schema, segments)
-        for table in manifest.tables
-        if (segments := [segment for segment in table.segments if verify_or_move(segment.file)])
-    ]
+    tables = []
+    for table in manifest.tables:
+        segments, lost_ticks = [], []
+        for segment in table.segments:
+            if verify_or_move(segment.file):
+                segments.append(segment)
+            else:
+                lost_ticks += [tick for tick, _ in struct.iter_unpack("<qq", segment.tick_counts)]
+        if segments:
+            tables.append(TableInfo(table.schema, segments))
+        if lost_ticks:
+            manifest.state.lost_segments += ((table.schema.table_id, min(lost_ticks), max(lost_ticks)),)
     archives = [archive for archive in manifest.archives if verify_or_move(archive.file)]
     key_archives = [archive for archive in manifest.key_archives if verify_or_move(archive.file)]
     replace_manifest(directory, Manifest(shard_id, manifest.index, manifest.state, tables, archives, key_archives))

@@ -145,6 +145,7 @@ class ImportRecords(_TaggedStruct, frozen=True, tag=9):
     """
 
     records: bytes
+    is_keys_only: bool = False  # Sent to other shards than the home, which keep the keys for FindStoredKey.
 
 
 class ListMapVersions(_TaggedStruct, frozen=True, tag=10):
@@ -154,7 +155,10 @@ class ListMapVersions(_TaggedStruct, frozen=True, tag=10):
 
 
 class FindStoredKey(_TaggedStruct, frozen=True, tag=11):
-    """Return as RowsAppended the last tick with rows of `batch_key` that the attempt `batch_id` would store again."""
+    """Return as RowsAppended the last tick with rows of `batch_key` that the attempt `batch_id` would store again.
+
+    A second tick repeats it if the batch is known to have finished.
+    """
 
     batch_key: bytes
     batch_id: bytes

@@ -136,6 +136,7 @@ class ShardState(msgspec.Struct):
     # By batch key, with the id of its last piece as the digest. The store moves these to its key archive.
     stored_keys: dict[bytes, FinishedRecord] = {}
     recovered_age_us: int = 0  # The age at the last override, if any.
+    lost_segments: tuple[tuple[str, int, int], ...] = ()  # (table_id, first_tick, last_tick) of removed damaged files.
 
     @property
     def open_tick(self) -> int:
@@ -156,7 +157,7 @@ class ShardState(msgspec.Struct):
             case FinishBatch():
                 return self._finish_batch(command), None
             case FindStoredKey():
-                return RowsAppended([self._find_stored_key(command, find_archived_record)]), None
+                return RowsAppended(self._find_stored_key(command, find_archived_record)), None
             case ListMapVersions(table_id):
                 records = [each for each in self.open_records.values() if each.table_id in (table_id, "")]
                 return MapVersions({each.routing.map_version for each in records}), None
@@ -184,12 +185,15 @@ class ShardState(msgspec.Struct):
 
     def _import_records(self, command: ImportRecords) -> None:
         """A key has several records if it was used again after TRUNCATE; the latest one counts."""
+        records = self.stored_keys if command.is_keys_only else self.finished_records
         for key, *fields in PACKED_RECORD.iter_unpack(command.records):
             record = FinishedRecord(*fields)
             if record.expiry_age_us < MIN_OWNER_TAG:
                 record = record._replace(expiry_age_us=self.age_us + record.expiry_age_us)
-            if record.first_tick >= self.finished_records.get(key, record).first_tick:
-                self.finished_records[key] = record
+            if command.is_keys_only:  # ABANDONED_TICK and LOST_TICK would count as truncated.
+                record = record._replace(last_tick=max(record.first_tick, record.last_tick))
+            if record.first_tick >= records.get(key, record).first_tick:
+                records[key] = record
 
     def _add_tombstone(self, command: AddTombstone) -> None:
         table_id = command.schema.table_id
@@ -239,13 +243,14 @@ class ShardState(msgspec.Struct):
         is_retained = command.is_permanent or self.age_us < self.recovered_age_us + BATCH_RETENTION_US
         return BatchOpened(record.digest, record.routing, self.open_tick, self.recovered_age_us > 0 and is_retained)
 
-    def _find_stored_key(self, command: FindStoredKey, find_archived_key: FindRecord) -> int | None:
+    def _find_stored_key(self, command: FindStoredKey, find_archived_key: FindRecord) -> list[int | None]:
         record = self.stored_keys.get(command.batch_key) or find_archived_key(command.batch_key, self.age_us)
         if record is None:
-            return None
+            return [None, None]
         piece_id = record.digest
-        is_unreleased = piece_id in self.stored_pieces or piece_id in self.permanent_pieces
-        return None if is_unreleased and piece_id.startswith(command.batch_id) else record.last_tick
+        if piece_id in self.stored_pieces or piece_id in self.permanent_pieces:
+            return [None if piece_id.startswith(command.batch_id) else record.last_tick, None]
+        return [record.last_tick, record.last_tick]
 
     def _truncate_open_record(self, command: OpenBatch, record: OpenRecord) -> OpenRecord | None:
         """The same rows keep their routing, since some of their pieces may have been stored after the truncation."""

@@ -113,6 +113,10 @@ class ShardStore:
         return self._state.closed_tick
 
     @property
+    def lost_segments(self) -> tuple[tuple[str, int, int], ...]:
+        return self._state.lost_segments
+
+    @property
     def stored_bytes(self) -> int:
         return self._checkpoint.size_bytes + self.unflushed_bytes
 
