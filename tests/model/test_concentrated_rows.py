@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 
 from draftmark.model.model_set import ModelSet
-from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TextCondition
+from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TextCondition, TimeFieldKey
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import draw_zipf, encode_text, infer_table, list_misses, train_model
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, list_misses, train_model
 
 ROW_COUNT = 1_500_000
 
@@ -90,3 +90,16 @@ def test_cells_with_far_fewer_values_than_their_mixture_are_covered():
         "temperature": pa.array(random.normal(random.choice([4, -20], ROW_COUNT)), mask=~has_value),
     }
     assert_temperature_covered(random, lanes, columns, TextCondition("status", "in", ("0",)))
+
+
+def test_rare_number_that_holds_the_excess_of_its_bin_is_covered():
+    random = np.random.default_rng(4)
+    depots, lanes, carriers = (draw_zipf(random, count, ROW_COUNT) for count in (400, 30, 10))
+    costs = np.where(depots == 333, 100, 1) * random.lognormal(5, 0.5, ROW_COUNT)
+    columns = {"lane": encode_text(lanes), "carrier": encode_text(carriers), "depot": depots, "cost": costs}
+    times = pa.array(START_US + random.integers(0, 24 * HOUR_US, ROW_COUNT), pa.timestamp("us"))
+    table = train_table(columns | {"ts": times}, 1)
+    for ranges in (((None, 333), (334, None)), ((None, 333),), ((None, 334),), ((333, None),), ((334, None),)):
+        keys, measures = (TimeFieldKey("ts", "hour"),), (Measure("sum", "cost"),)
+        misses, cell_count = list_misses(*table, Aggregation(RangeCondition("depot", ranges), keys, measures))
+        assert cell_count == 24 and len(misses) <= 2, ranges
