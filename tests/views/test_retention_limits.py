@@ -8,13 +8,15 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.controller import deltas, table_updater, training
+from draftmark.controller import deltas, retention, table_updater, training
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
-from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
+from draftmark.node.scan_service import SCAN_SHARD, ScanRequest
+from draftmark.replication.client import ShardClient
+from tests.views.harness import COUNT_ALL, TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import open_sql_runner
 
 HOUR_US = 3600 * 10**6
@@ -76,6 +78,38 @@ def test_rows_of_other_shards_expire_while_one_lags():
     cuts = [Cut(tick, {0: 10}) for tick in (20, 30, 1000)]
     table = TableView((ModelRecord(RowRange(cuts[0], cuts[1], 5), ModelKind.DELTA, None),))
     assert table.drop_models(900, cuts[2]).models == ()
+
+
+def test_returning_shard_keeps_expired_rows_for_an_earlier_as_of(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def close_reachable_shard(collector, shard_id, *arguments):
+            return None if shard_id in cut_shard_ids else await close_shard(collector, shard_id, *arguments)
+
+        async def is_empty(status):
+            view = await cluster.acquire_view(await cluster.views.read_acknowledged_tick())
+            return (view.status, view.count_rows(schema)) == (status, 0)
+
+        cut_shard_ids, close_shard = set(), deltas.DeltaCollector._close_shard
+        monkeypatch.setattr(deltas.DeltaCollector, "_close_shard", close_reachable_shard)
+        schema = await cluster.create_table(retention_us=30 * HOUR_US)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
+        cut_shard_ids.add(0)
+        await cluster.views.acquire_current_view(TIMEOUT_S)
+        tick = (await cluster.acquire_view(await cluster.insert_rows(schema, 1000))).tick
+        request = ScanRequest(b"", 0, schema, 0, tick, TIMEOUT_S, True, COUNT_ALL)
+        await advance_clocks(cluster, monkeypatch, 36)
+        await wait_until(lambda: is_empty("partial"))
+        cut_shard_ids.clear()
+        await wait_until(lambda: is_empty("complete"))
+        client = ShardClient(cluster.context)
+        responses = [
+            await client.call_primary(shard_id, SCAN_SHARD, replace(request, shard_id=shard_id), 10)
+            for shard_id in (await cluster.acquire_view()).shard_ids
+        ]
+        assert sum(response.row_count for response in responses) == 2000
+
+    monkeypatch.setattr(retention, "GRACE_PERIOD_S", 3600)
+    run_scenario(tmp_path, scenario)
 
 
 @pytest.mark.parametrize("does_shard_return_first", [False, True])

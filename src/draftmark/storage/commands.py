@@ -116,6 +116,7 @@ class CloseTick(_TaggedStruct, frozen=True, tag=5):
 class DropRows(_TaggedStruct, frozen=True, tag=6):
     table_id: str
     through_tick: int | None  # None drops the table.
+    is_deferred: bool = False  # Counts and models omit the rows at once, but scans can read them until a later drop.
 
 
 class AddTombstone(_TaggedStruct, frozen=True, tag=7):

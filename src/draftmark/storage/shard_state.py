@@ -137,6 +137,7 @@ class ShardState(msgspec.Struct):
     stored_keys: dict[bytes, FinishedRecord] = {}
     recovered_age_us: int = 0  # The age at the last override, if any.
     lost_segments: tuple[tuple[str, int, int], ...] = ()  # (table_id, first_tick, last_tick) of removed damaged files.
+    deferred_drop_ticks: dict[str, int] = {}  # By table_id.
 
     @property
     def open_tick(self) -> int:
@@ -178,7 +179,8 @@ class ShardState(msgspec.Struct):
     def _drop_rows(self, command: DropRows) -> None:
         table_id = command.table_id
         tick = MAX_TICK if command.through_tick is None else min(command.through_tick, self.closed_tick)
-        self.dropped_ticks[table_id] = max(tick, self.dropped_ticks.get(table_id, 0))
+        ticks = self.deferred_drop_ticks if command.is_deferred else self.dropped_ticks
+        ticks[table_id] = max(tick, ticks.get(table_id, 0))
         if command.through_tick is None:
             self.open_records = {key: each for key, each in self.open_records.items() if each.table_id != table_id}
             self.permanent_pieces = {key: each for key, each in self.permanent_pieces.items() if each[1] != table_id}

@@ -139,7 +139,7 @@ class ShardStore:
 
     def get_dropped_tick(self, table_id: str) -> int:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
-        return self._state.dropped_ticks.get(table_id, 0)
+        return max(self._state.dropped_ticks.get(table_id, 0), self._state.deferred_drop_ticks.get(table_id, 0))
 
     def get_table_state(self, schema: TableSchema) -> TableState:
         """Return what this shard knows of the table's definition, which may be more than `schema`."""
@@ -388,7 +388,7 @@ class ShardStore:
         if through_tick > self.closed_tick:
             message = f"through_tick {through_tick} is after closed tick {self.closed_tick} of shard-{self.shard_id}"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
-        dropped_tick = self.get_dropped_tick(schema.table_id)
+        dropped_tick = self._state.dropped_ticks.get(schema.table_id, 0)
         if dropped_tick == MAX_TICK:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" has been dropped')
         if after_tick < min(dropped_tick, through_tick):
