@@ -23,3 +23,14 @@ exact total by the slack of the rounded sums: 22 for 21 in that test's table.
 A second review found two more gaps in `is_verified`. A small run had no class with 100 queries, and so no coverage test: each
 size band is now also tested over all classes, and a table without any test fails. Gross misses counted only in cells of 10,000+
 rows: `gross_small` has the same limit for the others. `test_pooled_coverage_hides_no_failure` has a case for each.
+
+**Independent review of the replacement.** The old check is wrong for today's system: it came with 025dc0b, whose pruning used the
+time range's estimate as a limit, and no code or promise needs it now. The replacement was less strict in one respect. The old premise
+kept the groups with the largest estimates, and the new test limited only true values. It now also requires each estimate to be
+within its pruning limit, and passes. With that, it is as strict.
+
+**The contenders of a pruned top-N.** 6e70f3f let `test_pruning_keeps_null_and_largest_groups` omit a group whose interval, in the
+full evaluation, exceeded the threshold by under 1%. The same review found the old check right, since such a group counts for
+`max_error_met`, and restored it. The cause was that pruning dropped evaluated groups by their intervals, which depend on the
+other evaluated groups: one radius differed by half. It now drops them by their hard limits. For six top-100 queries over
+6,000 lanes, up to twice as many groups stay, and an evaluation of 2 to 4 ms takes up to 15% longer.

@@ -3,7 +3,6 @@
 from functools import cache
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
@@ -18,7 +17,6 @@ from tests.model.model_helpers import (
     HOUR_US,
     SCHEMA,
     START_US,
-    compute_truth,
     generate_rows,
     list_groups,
     sample_model,
@@ -51,16 +49,15 @@ def generate_rows_with_null_groups(seed, row_count, first_hour=0):
     return rows.set_column(rows.column_names.index("pieces"), "pieces", pc.if_else(is_null, None, rows["pieces"]))
 
 
-def list_row_batches(is_streaming):
-    arguments = [(1, 150_000), (2, 30_000, 15), (3, 500)] if is_streaming else [(1, 150_000)]
-    return [generate_rows_with_null_groups(*each) for each in arguments]
-
-
 @cache
 def build_model_set(is_streaming):
-    batches = list_row_batches(is_streaming)
-    windows = [train_model(SCHEMA, rows) for rows in batches[:2]]
-    return ModelSet(SCHEMA, windows + [sample_model(SCHEMA, rows, 0.5) for rows in batches[2:]])
+    models = [train_model(SCHEMA, generate_rows_with_null_groups(1, 150_000))]
+    if is_streaming:
+        models += [
+            train_model(SCHEMA, generate_rows_with_null_groups(2, 30_000, 15)),
+            sample_model(SCHEMA, generate_rows_with_null_groups(3, 500), 0.5),
+        ]
+    return ModelSet(SCHEMA, models)
 
 
 @pytest.mark.parametrize("is_streaming", [False, True])
@@ -80,12 +77,7 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     assert {key for key, value in estimates.items() if value is None or value >= threshold} <= pruned.keys()
     intervals = {key: cells[measure_index] for key, cells in complete.items() if estimates[key] is not None}
     threshold = sorted(low for _, low, _ in intervals.values())[-TOP_COUNT]
-    # A key's interval depends on which keys are evaluated with it, so one that barely reaches the threshold may go.
-    for key in {key for key, (_, _, high) in intervals.items() if high >= threshold} - pruned.keys():
-        assert intervals[key][2] < threshold + 0.01 * abs(threshold)
-        aggregation = Aggregation(PREDICATES[predicate_name], (ColumnKey("lane"),), MEASURES)
-        rows = pa.concat_tables(list_row_batches(is_streaming))
-        assert compute_truth(SCHEMA, rows, aggregation)[key][measure_index] < threshold
+    assert {key for key, (_, _, high) in intervals.items() if high >= threshold} <= pruned.keys()
     for key, cells in pruned.items():  # The listed groups share the sample's evidence, so inexact cells may move.
         for (estimate, low, high), (expected, expected_low, expected_high) in zip(cells, complete[key], strict=True):
             if expected is None or expected_low == expected_high:
@@ -127,6 +119,7 @@ def test_filter_raises_no_value_above_its_pruning_limit_and_no_count_above_its_t
     assert filtered.group_count > 100
     for (key, ((estimate, _, _),)), limit in zip(list_groups(filtered).items(), limits[state.listed], strict=True):
         assert (exact.pop(key, [[0]])[0][0] or 0) <= limit
+        assert (estimate or 0) <= limit
         assert measure.function != "count" or estimate <= unfiltered[key][0][0]
     assert not exact
 

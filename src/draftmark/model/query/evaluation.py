@@ -10,7 +10,7 @@ import numpy as np
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.cells.intervals import CERTAIN, POSSIBLE, bound_aggregate, find_presence
-from draftmark.model.format.model import COUNT, VALID
+from draftmark.model.format.model import COUNT, SUM, VALID
 from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping, check_group_count
@@ -245,6 +245,9 @@ class Evaluation:
             is_done = is_done | is_new
         ranked.known_results[aggregate] = result
         if threshold > -np.inf:
+            # An interval depends on which groups are evaluated with it. A hard limit does not.
+            hard_highs = ranked.get_moment("highs", SUM) * operand.unit if is_sum else ranked.get_moment("highs", COUNT)
+            result = np.array([*result[:2], np.fmax(result[2], hard_highs)])
             self._keep_ids(find_contenders(result, is_certain, threshold, top_count, self.grouping.time_group_count))
 
     def _keep_ids(self, indices: np.ndarray) -> None:
