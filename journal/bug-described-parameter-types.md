@@ -14,4 +14,8 @@ constants that must agree get sample values together. Still open: the sample val
 
 **Cost.** None measured.
 
-**Test.** `tests/differential/test_parameter_types.py`, with one expected failure.
+**Test.** `tests/differential/test_parameter_types.py`, with two expected failures.
+
+The independent test of this fix found that `to_date($1, 'YYYY-MM-DD')` beside `$1::date` failed, since the sample text was only a
+year. It is now a date. `width_bucket(x, $1::int, $2::int, n)` still fails, as the casts give both bounds the same sample value. It
+is a second expected failure.

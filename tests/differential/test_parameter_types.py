@@ -25,6 +25,7 @@ CONDITIONS = [
     "created > to_timestamp($1) AND created > to_date($2, $3)",
     "created > to_date($1, 'DD/MM/YYYY') AND created < to_timestamp('5 Mar 2027', $2)",
     "width_bucket(weight, $1, $2, 9) = 1 AND width_bucket(price, 5, $3, $4) = 1",
+    "created >= to_date($1, 'YYYY-MM-DD') AND created < $1::date + 3",
     "$1 - created > INTERVAL '1 day'",
     "round(price, $1) > abs($2)",
     "lane LIKE $1 || '%' ESCAPE $2",
@@ -48,7 +49,10 @@ STATEMENTS = [
     "SELECT relname FROM pg_class WHERE oid = ANY($1::oid[]) LIMIT $2",
     "SELECT count(*) FROM pg_class WHERE $1 OR NOT $2 OR oid::int8 = $3 HAVING count(*) > $4",
     "SELECT version(), $1 + 1",
-    pytest.param("SELECT count(*) FROM typed_shipments WHERE created - $1 > $2", marks=pytest.mark.xfail(strict=True)),
+    *(
+        pytest.param(f"SELECT count(*) FROM typed_shipments WHERE {each}", marks=pytest.mark.xfail(strict=True))
+        for each in ("created - $1 > $2", "width_bucket(weight, $1::int, $2::int, 9) = 1")
+    ),
 ]
 
 

@@ -18,7 +18,7 @@ _ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
 }
 # The same for constants that are valid only together, so that a parameter among them replaces all.
 DEPENDENT_ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
-    **dict.fromkeys(("to_date", "to_timestamp"), ("2000", "YYYY")),
+    **dict.fromkeys(("to_date", "to_timestamp"), ("2000-01-01", "YYYY-MM-DD")),
     "width_bucket": (None, "1", "2", None),
 }
 # By operator and the type of its other operand, where the type of a string literal would be ambiguous.
