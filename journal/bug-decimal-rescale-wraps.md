@@ -11,3 +11,5 @@
 **Cost.** One pass over such a column.
 
 **Test.** `test_answer_agrees_with_postgres` in `tests/differential/test_known_cases.py`.
+
+In the independent test of this fix, four more such results agreed with PostgreSQL on a real cluster, in mode `exact`.

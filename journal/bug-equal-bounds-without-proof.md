@@ -22,3 +22,6 @@ except a series limit. A top-N whose rows are combined is not pruned, so one of 
 
 **Tests.** `test_step_function_of_estimates_is_certain_only_with_proof` and the two after it in
 `tests/model/test_certain_claims.py`. The sweep now generates these expressions.
+
+The independent test of this fix compared 118 dashboard queries with 0.3.0 on real clusters. It met no internal error, and found
+[needless refusals](bug-unproven-values-refused.md) and [labels that always met `max_error`](bug-undecided-label-meets-max-error.md).

@@ -21,3 +21,6 @@ seed 71 (settled, 8 hosts, 1M to 2M rows), the certified share of large cells di
 `cdn_requests`. That of all cells fell by 0.4 points on `cdn_requests`.
 
 **Test.** `tests/model/test_shared_bins.py`.
+
+In the independent test of this fix, excluded carriers, lanes and customers were covered on clusters of 1 and 34 hosts, also with
+sums that cancel. An excluded value of an integer column that is no group column missed on 29 of 30 days.

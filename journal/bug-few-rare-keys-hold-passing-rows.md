@@ -29,3 +29,5 @@ the keys explain. That share is near 0 for an identifier: 6 of about 950 groups 
 **Cost.** Under such a filter, rare lanes get about their hard limits: the median width rose from 27 rows to 76.
 
 **Tests.** The first two in `tests/model/test_concentrated_rows.py`.
+
+The independent test of this fix used 12 such lanes, second filters and a mostly NULL measure. They were covered on clusters of 1 and 34 hosts.

@@ -13,3 +13,6 @@
 **Test.** `test_answer_agrees_with_postgres` in `tests/differential/test_known_cases.py`.
 
 Seed 7011 also differs, in a `stddev` of values near 1.8 × 10¹⁵. Exact arithmetic gives Draftmark's 55.0055, not PostgreSQL's 54.9455.
+
+The independent test of this fix compared 210 keys with `floor`, `ceil` or `round` with PostgreSQL on a real cluster. No value
+differed. Some keys whose bucket arithmetic exceeds 64 bits are refused.

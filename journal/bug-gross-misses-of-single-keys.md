@@ -28,3 +28,6 @@ of columns were not tried.
 **Tests.** `test_sample_does_not_confirm_the_share_of_a_cut_fine_bin` and `test_interaction_of_a_single_key_is_covered` in
 `tests/model/test_key_interactions.py`, and the two terms' scenarios. `test_nonlinear_interaction_of_a_single_key_is_covered` is
 expected to fail.
+
+In the independent test of this fix, counts by lane and carrier under two text filters that interact in three lanes missed in at
+most 8% of the cells, on clusters of 1 and 34 hosts. It did not score those three lanes separately.

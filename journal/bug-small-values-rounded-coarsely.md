@@ -13,3 +13,5 @@ of magnitude, a scaled cell also lost its rounding variance by subtracting two s
 be very wide. [The survey](interval-survey.md) has the cost.
 
 **Test.** `tests/model/test_small_values.py`.
+
+In the independent test of this fix, sums of weights near 0.05 beside others near 90,000 were covered on clusters of 1 and 34 hosts.

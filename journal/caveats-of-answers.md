@@ -27,5 +27,9 @@ Each entry says whether the caveat still admits a wrong answer under default set
 ## Ties of floats
 
 The sweep reports seeds 7037, 8024, 8107 and 9403: a rank or comparison of averages of one repeated float. The scan and the models add in
-different orders, so one gives 2020.1 and the other 2020.1000000000001. Neither is the better value, and PostgreSQL's sums depend
+different orders, so one gives 2020.1 and the other 2020.1000000000001. Either can be the rounded one, and PostgreSQL's sums depend
 on their order too. Widening every float total would end the exact answers of small tables.
+
+The independent test of these fixes agrees. It reproduced 8024, 8107 and 9403 (7037 no longer failed on one host), and each averages
+a single value. PostgreSQL ranks the averages of 10, 100 and 1,000 copies of 169.83 as three values. On the column of 9403, the models
+have the exact average, the scan is 0.45 below it and PostgreSQL 0.86, of 1.8 × 10¹².

@@ -12,6 +12,7 @@ from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.statistics_cache import StatisticsCache
+from draftmark.protocols.postgres.results import convert_answer
 from tests.gateway.session import assert_error
 
 ADMIN = User("draftmark", "admin")
@@ -233,3 +234,29 @@ def test_explain_names_models_and_the_query_class(session, shipments_table):
     answer = session.run_query(f"EXPLAIN SELECT lane, SUM(cost) FROM {shipments_table} WHERE {FILTER} GROUP BY lane")
     text = "\n".join(row[0] for row in answer["rows"])
     assert "by_lane/1_filters" in text and "600,000 rows" in text and "misfit" in text
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT round(AVG(cost)::numeric / 700) FROM {}",
+        "SELECT AVG(cost) > 100 FROM {}",
+        "SELECT lane, round(AVG(cost)::numeric / 700) FROM {} GROUP BY 1 ORDER BY COUNT(*) DESC LIMIT 1",
+    ],
+)
+def test_value_that_only_intervals_decide_is_refined(session, shipments_table, template):
+    sql = template.format(f"{shipments_table} WHERE {FILTER}")
+    assert not session.run_query(sql, mode="model")["max_error_met"]
+    answer = session.run_query(sql, timeout_ms=200_000)
+    assert answer["max_error_met"] and answer["rows"] == session.run_query(sql, mode="exact")["rows"]
+
+
+def test_rounded_estimate_is_returned_without_answer_columns(open_gateway, shipments_table):
+    async def run():
+        async with open_gateway() as gateway:
+            sql = f"SELECT round(AVG(cost)::numeric / 700) FROM {shipments_table} WHERE {FILTER}"
+            return await gateway.execute_statement(QueryRequest(sql, "model"), ADMIN)
+
+    answer = asyncio.run(run())
+    assert not answer.max_error_met
+    assert convert_answer(answer, False).rows == answer.table.select([0])

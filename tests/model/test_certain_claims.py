@@ -260,3 +260,16 @@ def test_top_identifiers_allow_for_a_leader_that_the_sample_missed():
             omission_count += 1
     assert omission_count
     assert build_invoices(0, 0).answer_from_models(sql).max_relative_error < 0.05
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT power(SUM(cost) - 0.9 * SUM(cost) FILTER (WHERE weight > 110), 0.5) FROM events WHERE weight > 100",
+        "SELECT SUM(cost) FROM events WHERE weight > 100 AND lane IN "
+        f"(SELECT lane {BY_LANE} HAVING lane IN ('1', '2', '3') AND AVG(cost) > 800)",
+    ],
+)
+def test_result_without_a_certain_claim_needs_no_proof(sql):
+    _, low, high = build_table().answer_from_models(sql).table.to_pylist()[0].values()
+    assert low < build_table().answer_from_rows(sql).table[0][0].as_py() < high

@@ -214,3 +214,10 @@ def test_group_ids_name_groups_whose_keys_are_not_selected(sql):
     smallest = query_counts("ORDER BY 1 LIMIT 5")
     assert smallest.items() < query_counts("").items()
     assert query_counts("ORDER BY 1 DESC LIMIT 2", (*smallest, "absent")) == smallest
+
+
+@pytest.mark.parametrize("output", ["count(*) > 401", "CASE WHEN count(*) > 401 THEN 'high' ELSE 'low' END"])
+def test_undecided_truth_value_or_label_fails_max_error_and_is_refined(output):
+    source = LaneSource(count={lane: COUNTS[lane] for lane in "abd"})
+    assert run_query(f"SELECT lane, {output} FROM shipments GROUP BY lane", source).max_relative_error == math.inf
+    assert source.imprecise_lanes == "d"

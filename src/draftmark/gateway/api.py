@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Annotated, Any, Literal, Protocol
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from draftmark.access import Grants, Privilege, Role
@@ -54,6 +55,7 @@ class QueryResult:
     max_error: float = DEFAULT_MAX_ERROR
     now: datetime | None = None  # The value of now(), if the statement uses it.
     group_ids: list[str] | None = None
+    decided_masks: dict[int, np.ndarray] = field(default_factory=dict, compare=False)  # As in SelectResult.
     # Buffers by content type. It is None unless the result is cached and has been requested again.
     encoded_bodies: dict[str, list[Any]] | None = field(default=None, compare=False)
 

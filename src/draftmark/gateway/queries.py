@@ -319,6 +319,7 @@ async def _execute_plan(query: PlannedQuery, source: ExactSource, status: Answer
         max_error=query.request.max_error,
         now=query.now,
         group_ids=selected.group_ids,
+        decided_masks=selected.decided_masks,
     )
 
 

@@ -85,6 +85,8 @@ class Refiner:
         # Exact values can reorder a top-N and bring in new wide groups, hence the rounds.
         for _ in range(_MAX_BACKGROUND_ROUND_COUNT if job.is_background else _MAX_ROUND_COUNT):
             find_groups = partial(select_groups.find_imprecise_groups, estimates, max_error)
+            if query.aggregation.needs_limits and not max_error:  # Equal bounds of its outputs may be unproven.
+                find_groups = partial(select_groups.find_inexact_groups, estimates)
             listed, contenders = await run_array_work(find_groups, estimates.group_count)
             if not len(listed) and not len(contenders):
                 return estimates, True

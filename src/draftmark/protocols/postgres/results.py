@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -15,6 +15,7 @@ from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import get_null_mask
+from draftmark.sql.execution.certain_claims import move_numbers
 from draftmark.sql.execution.precision import compute_half_widths, convert_to_floats
 from draftmark.sql.planning.plan import find_may_be_empty_index
 
@@ -70,10 +71,23 @@ def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
             f"the answer is {answer.status} at watermark {answer.watermark}, and draftmark.answer_columns is off; "
             "retry later, or turn it on to receive the answer with its status",
         )
+    answer = _narrow_decided_cells(answer)
     _check_widths(answer)
     values = table.select(_list_output_indices(table.schema, answer.bound_indices))
     notice = _encode_notice(answer, _describe_intervals(answer))
     return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice])
+
+
+def _narrow_decided_cells(answer: QueryResult) -> QueryResult:
+    """Hidden bounds need not have their column's type, so each cell in `decided_masks` gets a float's least width."""
+    table = answer.table
+    for index, is_decided in answer.decided_masks.items():
+        estimates, *bounds = map(convert_to_floats, _get_cells(table, index))
+        for offset, direction in enumerate((-1, 1)):
+            values = np.where(is_decided, move_numbers(pa.array(estimates), direction), bounds[offset])
+            name = table.column_names[index + offset]
+            table = table.set_column(index + offset, name, pa.array(values, mask=np.isnan(values)))
+    return replace(answer, table=table)
 
 
 def _check_widths(answer: QueryResult) -> None:
@@ -90,7 +104,8 @@ def _check_widths(answer: QueryResult) -> None:
         # A value that is as near to 0 as the accepted error reads as no rows.
         may_be_empty = may_be_empty & ~((convert_to_floats(low) <= limits) & (convert_to_floats(high) >= -limits))
         may_be_empty &= ~get_null_mask(estimate)
-        if (is_wide := half_widths > limits).any():
+        is_decided = answer.decided_masks.get(index, np.False_)  # Even the least width exceeds a limit of 0.
+        if (is_wide := (half_widths > limits) & ~is_decided).any():
             row_index = int(is_wide.argmax())
             raise PostgresError(
                 SqlState.NOT_IN_PREREQUISITE_STATE,

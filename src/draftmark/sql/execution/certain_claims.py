@@ -27,7 +27,13 @@ def _find_equal_values(left: pa.Array, right: pa.Array) -> np.ndarray:
     return is_equal | (get_null_mask(left) & get_null_mask(right))
 
 
-def _move_numbers(numbers: pa.Array, direction: int) -> pa.Array:
+def find_claimed_cells(cells: list[pa.Array]) -> np.ndarray:
+    """Return where the columns `cells` (estimate, low, high) have equal bounds or a certain NULL."""
+    estimate, low, high = cells
+    return _find_equal_values(low, high) & (get_null_mask(estimate) | ~get_null_mask(low))
+
+
+def move_numbers(numbers: pa.Array, direction: int) -> pa.Array:
     """Return the adjacent integers or decimals, or floats at a small distance, within the range of the type."""
     data_type = numbers.type
     minimum, maximum = get_type_limits(data_type)
@@ -52,7 +58,7 @@ def widen_unproven_cells(
     its value holds at the stated confidence. Other cells, and all in the mask `takes_limits`, get the hard limits.
     """
     estimate, low, high, limit_estimate, *hard_bounds = unify_array_types([*cells, *hard_cells])
-    is_claimed = _find_equal_values(low, high) & (get_null_mask(estimate) | ~get_null_mask(low))
+    is_claimed = find_claimed_cells([estimate, low, high])
     is_proven = np.all([_find_equal_values(low, each) for each in hard_bounds], axis=0)
     is_proven &= ~get_null_mask(low) | get_null_mask(limit_estimate)
     if not (is_widened := (is_claimed & ~is_proven) | takes_limits).any():
@@ -64,7 +70,7 @@ def widen_unproven_cells(
     # A value that is exact unless it is NULL has no bounds.
     is_moved &= get_null_mask(limits.low) | ~_find_equal_values(*unify_array_types([limits.low, limits.high]))
     for index, (direction, clip) in enumerate(((-1, pc.max_element_wise), (1, pc.min_element_wise))):
-        moved = clip(_move_numbers(low.filter(is_moved), direction), hard_bounds[index].filter(is_moved))
+        moved = clip(move_numbers(low.filter(is_moved), direction), hard_bounds[index].filter(is_moved))
         widen = pc.min_element_wise if direction < 0 else pc.max_element_wise
         bounds[index] = pc.replace_with_mask(bounds[index], pa.array(is_moved), widen(moved, low.filter(is_moved)))
     return [estimate, *bounds]

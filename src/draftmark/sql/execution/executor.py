@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import compress
 from typing import cast
 
 import numpy as np
@@ -34,9 +35,9 @@ from draftmark.sql.evaluation.frames import (
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.vectors import require_exact
 from draftmark.sql.execution.cell_limit import check_cell_count
-from draftmark.sql.execution.certain_claims import widen_unproven_cells
+from draftmark.sql.execution.certain_claims import find_claimed_cells, widen_unproven_cells
 from draftmark.sql.execution.group_ids import prefix_group_ids, request_group_ids
-from draftmark.sql.execution.precision import compute_relative_errors
+from draftmark.sql.execution.precision import compute_relative_errors, is_number_type
 from draftmark.sql.execution.projection import GroupSelector, Projection, project_rows
 from draftmark.sql.execution.regroup import regroup_frame
 from draftmark.sql.execution.result_cells import convert_interval
@@ -90,6 +91,8 @@ class SelectResult:
     table: pa.Table
     max_relative_error: float
     group_ids: list[str] | None
+    # By the index of a _low column: the numbers that the intervals decide, and that have width only for lack of proof.
+    decided_masks: dict[int, np.ndarray]
 
 
 def _build_empty_estimates(aggregation: Aggregation) -> GroupEstimates:
@@ -286,10 +289,14 @@ class _Executor:
         return Frame(list(map(build_exact_interval, columns)), table.num_rows)
 
 
+def _get_column_index(plan: SelectPlan, output_index: int) -> int:
+    return output_index + 2 * sum(plan.has_bounds[:output_index])
+
+
 def _convert_output(plan: SelectPlan, frame: Frame, index: int) -> list[pa.Array]:
     """Return the result's columns for the output at `index`."""
     column, sql_type = frame.columns[index], plan.stage.outputs[index].type
-    result_type = plan.output_schema.field(index + 2 * sum(plan.has_bounds[:index])).type
+    result_type = plan.output_schema.field(_get_column_index(plan, index)).type
     if plan.has_bounds[index]:
         return convert_interval(column, sql_type, result_type, plan.stage.is_sum(index))
     return convert_to_result([column.estimate], sql_type, result_type)
@@ -317,22 +324,39 @@ async def _compute_limits(stage: Stage, recording: Recording, frame: Frame) -> F
     return limits
 
 
+def _needs_proof(plan: SelectPlan, outputs: list[list[pa.Array]]) -> bool:
+    """Return whether the result may have a certain claim that rests on intervals."""
+    stage, scan = plan.stage, plan.stage.source
+    if not isinstance(scan, AggregateScan):
+        return True
+    if any(each.kind == "scalar" or each.stage.can_lose_width for each in stage.subqueries):
+        return True
+    has_extremes = any(measure.function in ("min", "max") for measure in scan.measures)
+    if stage.subqueries and (stage.is_grouped or has_extremes or not all(plan.has_bounds)):
+        return True
+    return any(find_claimed_cells(cells).any() for cells in compress(outputs, plan.has_bounds))
+
+
 async def _withdraw_unproven_claims(
     plan: SelectPlan, recording: Recording, frame: Frame, outputs: list[list[pa.Array]]
-) -> tuple[np.ndarray, float]:
-    """Widen cells of `outputs`. Return the mask of the groups that certainly have rows, and the largest error."""
+) -> tuple[np.ndarray, float, dict[int, np.ndarray]]:
+    """Widen cells of `outputs`. Return the groups that certainly have rows, the largest error and `decided_masks`."""
     limits = await _compute_limits(plan.stage, recording, frame)
     has_rows = fill_mask(frame.has_rows, frame.row_count)
     is_marked = has_rows & ~fill_mask(limits.has_rows, frame.row_count)
-    max_error = np.inf if is_marked.any() else 0.0
+    max_error, decided_masks = np.inf if is_marked.any() else 0.0, {}
     for index in np.flatnonzero(plan.has_bounds).tolist():
         check_budget()
         hard_cells = _convert_output(plan, limits, index)
         if cells := widen_unproven_cells(outputs[index], hard_cells, limits.columns[index], is_marked):
+            if is_number_type(cells[0].type):
+                is_decided = find_claimed_cells(outputs[index]) & ~is_marked
+                is_decided &= ~np.any([get_null_mask(values) for values in cells], axis=0)
+                decided_masks[_get_column_index(plan, index) + 1] = is_decided
             outputs[index], requires_exact = cells, not plan.stage.has_relative_error(plan.stage.outputs[index])
             errors = compute_relative_errors(Interval(cells[0], cells[1], cells[2]), requires_exact)
             max_error = errors.max(initial=max_error)
-    return has_rows & ~is_marked, max_error
+    return has_rows & ~is_marked, max_error, decided_masks
 
 
 async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
@@ -348,9 +372,10 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
     frame, has_rows = projection.frame, projection.frame.has_rows
     outputs = [_convert_output(plan, frame, index) for index in range(len(frame.columns))]
     max_relative_error = np.maximum(projection.compute_max_error(), executor.max_selection_error)
-    if not recording.has_certain_bounds:
+    decided_masks: dict[int, np.ndarray] = {}
+    if not recording.has_certain_bounds and _needs_proof(plan, outputs):
         try:
-            has_rows, max_cell_error = await _withdraw_unproven_claims(plan, recording, frame, outputs)
+            has_rows, max_cell_error, decided_masks = await _withdraw_unproven_claims(plan, recording, frame, outputs)
         except DraftmarkError as error:
             if error.code is not ErrorCode.INVALID_REQUEST:
                 raise
@@ -364,4 +389,5 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
     if any(pa.types.is_decimal(values.type) for values in arrays):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
     group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
-    return SelectResult(pa.Table.from_arrays(arrays, schema=schema), float(max_relative_error), group_ids)
+    table = pa.Table.from_arrays(arrays, schema=schema)
+    return SelectResult(table, float(max_relative_error), group_ids, decided_masks)

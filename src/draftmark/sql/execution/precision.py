@@ -48,6 +48,7 @@ def compute_relative_errors(interval: Interval, requires_exact: bool) -> np.ndar
     half_widths = compute_half_widths(interval, requires_exact)
     with np.errstate(all="ignore"):  # An exact zero or NULL gives NaN, which fmax replaces.
         errors = np.fmax(half_widths / np.abs(convert_to_floats(interval.estimate)), 0.0)
+    errors[np.isinf(half_widths)] = np.inf  # A boolean or a text has no magnitude.
     if interval.estimate.null_count:
         is_null = get_null_mask(interval.estimate)
         errors[is_null] = np.where(get_null_mask(interval.low) & get_null_mask(interval.high), 0.0, np.inf)[is_null]

@@ -102,6 +102,18 @@ class GroupSelector:
             self._last = estimates, project_rows(self._stage, self._build_frame(estimates), self.keeps_possible_rows)
         return self._last[1]
 
+    def find_inexact_groups(self, estimates: GroupEstimates) -> tuple[np.ndarray, np.ndarray]:
+        """As `find_imprecise_groups`, but also return each group whose hard limits may prevent a proof."""
+        listed, contenders = self.find_imprecise_groups(estimates, 0.0)
+        is_inexact = np.zeros(estimates.group_count, np.bool_)
+        for interval in estimates.measures:
+            is_inexact |= compute_relative_errors(interval, True) > 0
+        if self._last is not None and self._last[0] is estimates:  # The projection raised no error.
+            indices = self._last[1].indices
+            listed = np.union1d(listed, indices[is_inexact[indices]])
+        is_inexact[listed] = is_inexact[contenders] = False
+        return listed, np.concatenate([contenders, np.flatnonzero(is_inexact)])
+
     def find_imprecise_groups(self, estimates: GroupEstimates, max_error: float) -> tuple[np.ndarray, np.ndarray]:
         """Return the groups that keep the result from meeting `max_error`: the listed, and the others, worst first."""
         try:
