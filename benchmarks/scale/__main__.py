@@ -98,6 +98,7 @@ def ingest_rows(
         connection_count=connections,
     )
     indices = range(settings.host_index, plan.process_count, settings.host_count)
+    settings.write_records("plans", [{"row_count": len(plan.rows)}])
     batches, probes = workload.run_ingest(target, settings.create_target(probe_urls), plan, indices)
     settings.write_records("batches", batches)
     settings.write_records("probes", probes)

@@ -12,6 +12,9 @@ _TOTALS_TOLERANCE = 1e-9  # Float sums depend on the order of addition.
 
 
 def check_promises(history: History) -> list[dict[str, Any]]:
+    missing_records = _find_missing_records(history)
+    if "probes" not in history.kinds:
+        return missing_records
     queries = "SELECT host, sent_s, sent_s + latency_s AS answered_s, status, watermark FROM queries"
     history.database.execute(f"""
         CREATE OR REPLACE TABLE answers AS FROM (
@@ -19,7 +22,6 @@ def check_promises(history: History) -> list[dict[str, Any]]:
             {f"UNION ALL {queries}" if "queries" in history.kinds else ""})
         WHERE status IN ('complete', 'stale', 'partial')""")
     checks = {
-        "1: COUNT(*) holds every acknowledged row at its watermark, and no other": _check_counts(history),
         "2: an answer states its watermark": history.read_row(
             "SELECT count(*) AS checked_count, count(*) - count(watermark) AS violation_count FROM answers"
         ),
@@ -30,11 +32,34 @@ def check_promises(history: History) -> list[dict[str, Any]]:
             history, "SELECT answered_s AS time_s, watermark FROM answers", CLOCK_ERROR_S, "true"
         ),
     }
+    if not missing_records:
+        checks["1: COUNT(*) holds every acknowledged row at its watermark, and no other"] = _check_counts(history)
     if {"exact", "generated"} <= history.kinds:
         checks["1: exact totals equal those of the generator's rows"] = _check_totals(history)
     if "cells" in history.kinds:
-        checks["2: each query class is covered at its confidence"] = _check_coverage(history)
-    return [{"promise": name} | result for name, result in sorted(checks.items())]
+        checks["2: each query class is covered at its confidence"] = _check_class_coverage(history)
+        checks["2: no size band is covered significantly below its confidence"] = _check_band_coverage(history)
+    return missing_records + [{"promise": name} | result for name, result in sorted(checks.items())]
+
+
+def _find_missing_records(history: History) -> list[dict[str, Any]]:
+    """Return one violation for each `ingest` run whose acknowledgements do not add up to its planned rows."""
+
+    def read_row_counts(kind: str, aggregate: str) -> dict[str, int]:
+        sql = f"SELECT run, {aggregate}(row_count) FROM {kind} GROUP BY run"
+        return dict(history.database.sql(sql).fetchall()) if kind in history.kinds else {}
+
+    recorded_counts = read_row_counts("batches", "sum")
+    return [
+        {
+            "promise": f"1: COUNT(*) is UNCHECKED, a producer's records are missing: run '{run}' has "
+            f"acknowledgements for {recorded_counts.get(run, 0):,} of {planned_count:,} rows",
+            "checked_count": 0,
+            "violation_count": 1,
+        }
+        for run, planned_count in sorted(read_row_counts("plans", "max").items())
+        if recorded_counts.get(run, 0) < planned_count
+    ]
 
 
 def _check_order(history: History, events_sql: str, delay_s: float, condition: str) -> dict[str, Any]:
@@ -45,7 +70,21 @@ def _check_order(history: History, events_sql: str, delay_s: float, condition: s
         FROM answers ASOF JOIN floors ON sent_s - {delay_s} >= time_s WHERE {condition}""")
 
 
-def _check_coverage(history: History) -> dict[str, Any]:
+def _check_class_coverage(history: History) -> dict[str, Any]:
+    """Require the confidence of each class, per cell and per query. A sampled cell represents `cell_count` cells."""
+    return history.read_row("""
+        WITH scored_queries AS (
+            SELECT run, query_class, confidence, query_index,
+                sum(cell_count * is_covered::INT) AS covered_count, sum(cell_count) AS total_count
+            FROM cells WHERE row_count > 0 GROUP BY ALL),
+        classes AS (
+            SELECT run, query_class, confidence,
+                least(sum(covered_count) / sum(total_count), avg(covered_count / total_count)) AS coverage
+            FROM scored_queries GROUP BY ALL)
+        SELECT count(*) AS checked_count, count(*) FILTER (coverage < confidence) AS violation_count FROM classes""")
+
+
+def _check_band_coverage(history: History) -> dict[str, Any]:
     """Test each size band of each run, by query class and over all classes."""
     cells = history.read_table("FROM cells")
     tests = [

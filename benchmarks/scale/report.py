@@ -81,7 +81,8 @@ def build_report(history: History, extra_phases: list[Phase]) -> dict[str, Rows]
     if "probes" in history.kinds:
         statuses = "SELECT run, status, count(*) AS count FROM probes GROUP BY ALL ORDER BY ALL"
         report["probes"] = history.read_table(statuses).to_pylist()
-        report["promises"] = check_promises(history)
+    if promises := check_promises(history):
+        report["promises"] = promises
     return report
 
 

@@ -16,7 +16,7 @@ from tests.faults.report import Report, build_report
 from tests.faults.run import RunOptions, run_fault_test
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.transport import GatewayAddress, open_transport
-from tests.faults.workload import CHANGING_LOAD, Workload
+from tests.faults.workload import CHANGING_LOAD, LIGHT_LOAD, Workload
 
 _PATH = click.Path(path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -35,13 +35,18 @@ def main() -> None:
 @_seed_option
 @_row_count_option
 @click.option("--nodes", "node_count", type=click.IntRange(3), default=5)
+@click.option("--hosts", "host_count", type=click.IntRange(1), default=1, help="Simulated servers.")
 @click.option("--coordinator", type=click.Choice(["etcd", "embedded"]), default="etcd")
 @click.option("--scenario", "scenarios", type=click.Choice(list(SCENARIOS)), multiple=True, help="Default: all.")
-def run_scenarios(output_directory: Path, seed: int, scenarios: tuple[str, ...], **options: object) -> None:
+@click.option("--light-load", "is_light_load", is_flag=True, help="A quarter of the load, without deletions.")
+def run_scenarios(
+    output_directory: Path, seed: int, scenarios: tuple[str, ...], is_light_load: bool, **options: object
+) -> None:
     """Start a local cluster, inject faults under load and check the history."""
     output_directory.mkdir(parents=True)
     scenarios = scenarios or tuple(random.Random(seed).sample(list(SCENARIOS), len(SCENARIOS)))
-    _exit_with_report(run_fault_test(output_directory, RunOptions(seed, scenarios, load=CHANGING_LOAD, **options)))
+    load = LIGHT_LOAD if is_light_load else CHANGING_LOAD
+    _exit_with_report(run_fault_test(output_directory, RunOptions(seed, scenarios, load=load, **options)))
 
 
 @main.command("backup")

@@ -108,21 +108,24 @@ class SafetyChecker:
     def _check_retention(self) -> None:
         """Rows stay for RETENTION_S, and leave with their window: an eighth of that, or one tick, may be added."""
         ledger, answers = self.ledgers[EXPIRING_TABLE], self._history.answers
-        # Only a published watermark without lagging shards can end a window on every shard. An as_of can be any time.
-        published = [answer.body for answer in answers if "as_of" not in answer.options]
-        ticks = sorted({body["watermark"] for body in published if body["status"] != "partial"})
-        for answer in answers:
+        # Windows end and expire only at published watermarks. An as_of can be any time between two of them.
+        ticks = sorted({answer.body["watermark"] for answer in answers if "as_of" not in answer.options})
+        previous_watermark, previous_retained_since = "", ""
+        for answer in sorted(answers, key=lambda answer: answer.body["watermark"]):
             watermark, retained_since = answer.body["watermark"], answer.body.get("retained_since")
             if (retained_since is not None) != (answer.statement.table == EXPIRING_TABLE):
                 self._report("retention", answer, "retained_since must be stated exactly for tables with retention")
-            elif retained_since is not None and "as_of" not in answer.options:
+            elif retained_since is not None:
                 if retained_since > _subtract_seconds(watermark, RETENTION_S):
                     self._report("retention", answer, f"rows expired before they were {RETENTION_S} s old")
-                tick_count = bisect_right(ticks, _subtract_seconds(watermark, RETENTION_S + _EXPIRY_SLACK_S))
-                if tick_count and answer.body["status"] != "partial":
-                    is_due = ledger.watermarks <= _subtract_seconds(ticks[tick_count - 1], RETENTION_S / 8)
-                    if len(overdue := np.flatnonzero(is_due & (ledger.watermarks > retained_since))):
-                        self._report("retention", answer, f"batch {overdue[0]} should have expired")
+                is_due = ledger.watermarks <= _compute_expiry_bound(ticks, watermark)
+                if len(overdue := np.flatnonzero(is_due & (ledger.watermarks > retained_since))):
+                    self._report("retention", answer, f"batch {overdue[0]} should have expired")
+                may_differ = watermark > previous_watermark and retained_since > previous_retained_since
+                if retained_since != previous_retained_since and not may_differ:
+                    message = f"retained_since was {previous_retained_since} at {previous_watermark}"
+                    self._report("retention", answer, message)
+                previous_watermark, previous_retained_since = watermark, retained_since
 
     def _check_acknowledgements(self) -> None:
         for insert in self._history.inserts:
@@ -254,6 +257,15 @@ class SafetyChecker:
         if is_estimated.any():
             self.verdict.cell_counts[name] += int(is_estimated.sum())
             self.verdict.covered_counts[name] += int((is_estimated & is_covered).sum())
+
+
+def _compute_expiry_bound(ticks: list[str], watermark: str) -> str:
+    """Return the stamp through which rows must have expired at `watermark`, given the sorted published `ticks`."""
+    for delay_s in (RETENTION_S + _EXPIRY_SLACK_S, RETENTION_S / 8):
+        if not (tick_count := bisect_right(ticks, watermark)):
+            return ""
+        watermark = _subtract_seconds(ticks[tick_count - 1], delay_s)
+    return watermark
 
 
 def _subtract_seconds(watermark: str, seconds: float) -> str:

@@ -177,11 +177,11 @@ async def open_local_cluster(
     coordinator: str,
     planted_bug: str | None,
     has_conditions: bool = False,
+    host_count: int = 1,
 ) -> AsyncIterator[LocalCluster]:
     cluster = LocalCluster(output_directory.resolve(), planted_bug, has_conditions)
-    await cluster.run_command(
-        "up", f"--nodes={node_count}", f"--gateways={gateway_count}", f"--coordinator={coordinator}"
-    )
+    sizes = f"--nodes={node_count}", f"--hosts={host_count}", f"--gateways={gateway_count}"
+    await cluster.run_command("up", *sizes, f"--coordinator={coordinator}")
     try:
         yield cluster
     finally:

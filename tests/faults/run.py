@@ -25,6 +25,7 @@ class RunOptions:
     mean_row_count: int = 1500
     planted_bug: str | None = None
     load: Load = FULL_LOAD
+    host_count: int = 1
 
 
 def run_fault_test(output_directory: Path, options: RunOptions) -> Report:
@@ -51,6 +52,7 @@ async def _record_history(output_directory: Path, options: RunOptions, history: 
         options.coordinator,
         options.planted_bug,
         has_conditions=any(name in CONDITION_SCENARIOS for name in options.scenarios),
+        host_count=options.host_count,
     ) as cluster:
         cluster_file = cluster.read_cluster_file()
         addresses = [

@@ -105,6 +105,11 @@ def create_expiring_events(tick: int, retained_tick: int, batch_ids: list[int], 
     return [*inserts, create_answer(10, 10, [0, 1, 2]), answer]
 
 
+def create_expiring_answer(sent_s: float, tick: int, retained_tick: int, batch_ids: list[int], **fields) -> Query:
+    retained_since = format_watermark(retained_tick)
+    return create_answer(sent_s, tick, batch_ids, "totals", EXPIRING_TABLE, retained_since=retained_since, **fields)
+
+
 def create_retention_refusal(tick: int) -> Query:
     body = {"error": {"code": "invalid_request", "message": "retention has dropped the rows", "retryable": False}}
     statement = Statement("totals", EXPIRING_TABLE)
@@ -127,6 +132,10 @@ VALID_HISTORIES = {
     "an as_of within a long tick": [
         *create_expiring_events(45, 2, [1]),
         create_answer(46, 19, [0, 1, 2], options=get_as_of_options(19)),
+    ],
+    "an as_of before the tick that expires a batch": [
+        *create_expiring_events(45, 2, [1]),
+        create_expiring_answer(46, 40, 0, [0, 1], options=get_as_of_options(40)),
     ],
     "expected outcomes": [
         create_command(404, expected_statuses=(404,)),
@@ -183,6 +192,40 @@ INVALID_HISTORIES = {
     "a retry refused for good": (["unexpected_error"], [create_resend(409, {"error": {"retryable": False}})]),
     "rows expire early": (["retention"], create_expiring_events(20, 2, [1])),
     "rows do not expire": (["retention"], create_expiring_events(36, 0, [0, 1])),
+    "rows do not expire in a partial answer": (
+        ["retention"],
+        [
+            *create_expiring_events(20, 0, [0, 1]),
+            create_expiring_answer(36, 36, 0, [0, 1], lagging_shards={"shard-1": format_watermark(20)}),
+        ],
+    ),
+    "rows from before a partial watermark do not expire": (
+        ["retention"],
+        [
+            *create_expiring_events(45, 2, [1]),
+            create_answer(19, 19, [0, 1, 2], "totals", lagging_shards={"shard-1": format_watermark(10)}),
+        ],
+    ),
+    "rows expire early in an as_of": (
+        ["retention"],
+        [*create_expiring_events(25, 2, [1]), create_expiring_answer(26, 20, 2, [1], options=get_as_of_options(20))],
+    ),
+    "rows do not expire in an as_of": (
+        ["retention"],
+        [
+            *create_expiring_events(45, 2, [1]),
+            create_answer(36, 36, [0, 1, 2]),
+            create_expiring_answer(46, 36, 0, [0, 1], options=get_as_of_options(36)),
+        ],
+    ),
+    "an as_of has another retained_since than its watermark had": (
+        ["retention"],
+        [*create_expiring_events(25, 0, [0, 1]), create_expiring_answer(30, 25, 2, [1], options=get_as_of_options(25))],
+    ),
+    "expired rows return": (
+        ["retention"],
+        [*create_expiring_events(25, 2, [1]), create_expiring_answer(26, 26, 0, [0, 1])],
+    ),
     "expired rows in a scan": (["unexpected_rows"], create_expiring_events(25, 2, [0, 1])),
     "expired rows in the models": (["unexpected_rows"], create_expiring_events(25, 2, [0, 1], "totals")),
     "retained rows missing from the models": (["missing_rows"], create_expiring_events(25, 0, [1], "totals")),

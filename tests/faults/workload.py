@@ -36,7 +36,7 @@ class Load(NamedTuple):
 
 FULL_LOAD = Load(3.0, 0.025, 1.0, ({"mode": "model"}, {"mode": "model"}, {"mode": "auto"}))
 CHANGING_LOAD = FULL_LOAD._replace(has_table_changes=True)
-# For runs that allow no failed query, on cores that other tests may saturate.
+# For hundreds of nodes on one machine, and for runs that allow no failed query on cores that other tests may saturate.
 LIGHT_LOAD = Load(12.0, 0.1, 3.0, ({"mode": "model", "timeout_ms": 5000},))
 
 
@@ -177,6 +177,8 @@ class Workload:
             await self._query(self._choose_gateway(), estimate.statement, _get_audit_options(estimate))
 
     async def _read_final_state(self) -> None:
+        for table in TABLES:  # Every batch is compared even if OPTIMIZE TABLE never succeeds.
+            await self._query_until_answered(0, Statement("batches", table, 0, _MAX_BATCH_ID), {"mode": "exact"})
         for table in TABLES:
             while not await self.optimize_table(table):
                 await asyncio.sleep(_RETRY_DELAY_S)
