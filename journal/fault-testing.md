@@ -215,6 +215,18 @@ The failed query overlapped a mistake: a profiler that suspends its target was a
 That is the likely cause, but the half was not repeated. In `empty-disk` and `old-disk`, batches were visible within 3.0 and 2.5 s.
 
 Each cluster used about 4 cores. In one sample of 4 s on five cores, the nodes' event loops waited for a core 2.3 times as long as they ran,
-and an exact query without `as_of` typically took 1 to 3 s. The cause of the failures of version 0.3 is still not established.
+and an exact query without `as_of` typically took 1 to 3 s.
 
 With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended by an outer limit of 130 s and has no verdict.
+
+[Traced runs](bug-slow-ticks.md) then found two causes of slow ticks. Each run below had eight cores of a shared host, unless it says otherwise.
+
+| Local run | Source | Scenarios | Result |
+|---|---|---|---|
+| Seed 1910 | 189c1a4 | 27 | Clean, with exact queries of up to 5.2 s under cuts |
+| Seed 1910, traced | 189c1a4 | 9 | Clean, with exact queries of 8.0 s in `rolling-restart` |
+| The same | About 9875be5 | 9 | Clean; 7.2 s |
+| Seed 1910, traced, on four cores | 189c1a4 | 8 | Clean; 4.4 s |
+| The same | 9875be5 | 8 | Clean; 6.5 s |
+| Seed 1910 | 3a8ce08 | 54 | **`progress`**, in `cut-node-controller`: [a refused `as_of`](bug-returning-shard-refuses-as-of.md), and no stall |
+| Seed 1911 | 08f0e76 | 54 | Clean; 4.6 s under cuts, and 6.5 s in `kill-controller` and `rolling-restart` |
