@@ -21,3 +21,5 @@ limit, and wrong passwords can still delay the first HTTP sign-in of the user th
 **Tests.** Those on unauthenticated connections, handshakes and one user's connections in
 `tests/gateway/test_http_limits.py` and `tests/postgres/test_session.py`, and
 `test_wrong_passwords_of_many_users_do_not_exclude_another` in `tests/gateway/test_catalog.py`.
+
+**Independent test.** One user at one address held 1,800 connections on each port without a refusal.

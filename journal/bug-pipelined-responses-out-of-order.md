@@ -18,3 +18,6 @@ to 4 MB, and answered them in order.
 notices a disconnect late.
 
 **Tests.** The two on pipelining in `tests/gateway/test_http_limits.py`.
+
+**Independent test.** Pipelined, chunked and slow uploads succeeded with and without TLS, except
+[after an upgrade offer](bug-pipelined-request-after-upgrade.md).

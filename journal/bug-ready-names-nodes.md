@@ -12,3 +12,5 @@ restricted user.
 **Cost.** A monitor that reads `impaired_nodes` must send a token.
 
 **Tests.** The two on cut links in `tests/faults/test_health.py`.
+
+**Independent test.** Probes with a missing, wrong or malformed token got 200 from a healthy gateway.

@@ -42,3 +42,6 @@ available again. Nine kills of one of three hosts, under ingest and eight client
 **Cost.** A step of a small job can wait up to 2 s for each step ahead of it on its node. The traced runs planned 339 windows in 345 s, and 304 in 320 s.
 
 **Test.** `tests/views/test_tick_delays.py`.
+
+**Independent test.** With 21 written tables, two pauses and a rolling restart of four nodes, the watermark lagged by at
+most 4.1 s.

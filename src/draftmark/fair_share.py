@@ -27,12 +27,14 @@ class FairQueue:
     Each user has two shares: one for work that is known to be cheap, and one for the rest. A share that holds no slot
     gets one of _EXTRA_SLOT_COUNT more at once, so it need not wait until another share's long work ends.
     When the queue as a whole is full, new work displaces the newest of the share that has the most waiting.
+    With `admits_every_share`, a share that has nothing waiting is never refused.
     """
 
-    def __init__(self, slot_count: int, queue_length: int, description: str) -> None:
+    def __init__(self, slot_count: int, queue_length: int, description: str, admits_every_share: bool = False) -> None:
         self._slot_count = slot_count
         self._queue_length = queue_length  # Per share.
         self._description = description
+        self._admits_every_share = admits_every_share
         self._held_counts: Counter[_Share] = Counter()
         self._waiters: dict[_Share, deque[asyncio.Future[bool]]] = {}  # A displaced waiter's result is False.
 
@@ -76,9 +78,10 @@ class FairQueue:
             raise self._create_full_error()
         if sum(map(len, self._waiters.values())) >= _MAX_FULL_QUEUE_COUNT * self._queue_length:
             longest_queue = max(self._waiters.values(), key=len)
-            if len(longest_queue) <= waiter_count + 1:
+            if len(longest_queue) > waiter_count + 1:
+                longest_queue.pop().set_result(False)
+            elif waiter_count or not self._admits_every_share:
                 raise self._create_full_error()
-            longest_queue.pop().set_result(False)
 
     def _create_full_error(self) -> DraftmarkError:
         message = f"the queue of {self._description} is at its limit of {self._queue_length} per user; retry later"
@@ -107,8 +110,15 @@ class FairQueue:
 class FairExecutor:
     """Threads behind a FairQueue. A function runs under the caller's query budget."""
 
-    def __init__(self, thread_count: int, queue_length: int, description: str, niceness: int = 0) -> None:
-        self._queue = FairQueue(thread_count, queue_length, description)
+    def __init__(
+        self,
+        thread_count: int,
+        queue_length: int,
+        description: str,
+        niceness: int = 0,
+        admits_every_share: bool = False,
+    ) -> None:
+        self._queue = FairQueue(thread_count, queue_length, description, admits_every_share)
         # On Linux, nice() applies to the calling thread alone.
         self._executor = ThreadPoolExecutor(
             thread_count + _EXTRA_SLOT_COUNT, description, initializer=os.nice, initargs=(niceness,)

@@ -10,7 +10,7 @@ from draftmark.coordinator.records import get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
-from draftmark.gateway.users import UserRecord
+from draftmark.gateway.users import UserRecord, create_credentials
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser, RenameTable
 
@@ -164,5 +164,20 @@ def test_wrong_passwords_of_many_users_do_not_exclude_another(monkeypatch):
         *failures, user = await attempts
         assert user == catalog.users["ann"]
         assert failures.count(None) <= 4 * 256 + len(names)
+
+    asyncio.run(run())
+
+
+def test_simultaneous_first_sign_ins_of_all_users_are_accepted(monkeypatch):
+    credentials = create_credentials("right")
+    users = [UserRecord(f"analyst_{index}", "reader", credentials) for index in range(1800)]
+    monkeypatch.setattr(UserRecord, "verify_password", lambda _, password: password == "right")
+
+    async def run():
+        catalog = Catalog(MemoryCoordinator(), "token")
+        catalog.users = {user.name: user for user in users}
+        monkeypatch.setattr(catalog, "has_lease", lambda: True)
+        attempts = (catalog.find_user_by_token(f"{user.name}:right", 5) for user in users)
+        assert await asyncio.gather(*attempts, return_exceptions=True) == users
 
     asyncio.run(run())

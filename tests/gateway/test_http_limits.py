@@ -274,3 +274,20 @@ def test_upload_during_an_orderly_stop_is_not_taken_for_oversized_headers(cluste
             writer.close()
 
     asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, reason="aiohttp's parser discards the bytes that follow a request with `Upgrade: h2c`")
+def test_request_pipelined_after_an_upgrade_offer_is_answered(cluster, open_gateway):
+    template = b"GET %s HTTP/1.1\r\nHost: x\r\n%s\r\n"
+
+    async def check(client):
+        reader, writer = await asyncio.open_connection(client.base_url.host, client.base_url.port)
+        writer.write(template % (b"/ready", b"Connection: Upgrade\r\nUpgrade: h2c\r\n") + template % (b"/missing", b""))
+        await reader.readline()
+        writer.write(template % (b"/ready", b"Connection: close\r\n"))
+        statuses.extend(re.findall(rb"HTTP/1.1 (\d+)", await asyncio.wait_for(reader.read(), 20)))
+        writer.close()
+
+    statuses = []
+    run_with_server(open_gateway, cluster.token, check)
+    assert statuses == [b"401", b"200"]

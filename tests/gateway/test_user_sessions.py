@@ -77,3 +77,19 @@ def test_unknown_user_has_the_same_salt_on_every_gateway(cluster, open_gateway):
             await server.close()
 
     asyncio.run(run())
+
+
+def test_setting_the_same_password_keeps_sessions(cluster, session, user_name):
+    session.run_query(f"CREATE USER {user_name} PASSWORD 'first phrase'")
+    with connect_user(cluster, user_name) as connection:
+        session.run_query(f"ALTER USER {user_name} PASSWORD 'first phrase' ROLE admin")
+        assert connection.execute("DROP TABLE IF EXISTS absent").statusmessage == "DROP TABLE"
+
+
+def test_empty_statement_of_a_pool_health_check_fails_after_a_password_change(cluster, session, user_name):
+    session.run_query(f"CREATE USER {user_name} PASSWORD 'first phrase'")
+    with connect_user(cluster, user_name) as simple, connect_user(cluster, user_name) as extended:
+        session.run_query(f"ALTER USER {user_name} PASSWORD 'second phrase'")
+        for connection, is_prepared in ((simple, False), (extended, True)):
+            with pytest.raises(psycopg.OperationalError, match="has changed"):
+                connection.execute("", prepare=is_prepared)

@@ -40,7 +40,7 @@ _MAX_VERIFIED_TOKEN_COUNT = 100_000
 _CHANGE_ID_BYTES = 16
 _DECOY_USER = UserRecord("", "restricted", create_decoy_credentials("", b""))  # An unknown name takes as long.
 
-_password_executor = FairExecutor(1, 256, "password checks")
+_password_executor = FairExecutor(1, 256, "password checks", admits_every_share=True)
 
 logger = logging.getLogger(__name__)
 

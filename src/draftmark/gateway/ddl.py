@@ -128,7 +128,7 @@ def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | Drop
     if user is None:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'user "{name}" does not exist')
     assert isinstance(statement, AlterUser)
-    if statement.password is not None:
+    if statement.password is not None and not user.verify_password(statement.password):  # A new salt ends sessions.
         user = replace(user, credentials=create_credentials(statement.password))
     if statement.answer_columns is not None:
         user = replace(user, answer_columns=statement.answer_columns)

@@ -170,7 +170,7 @@ class Session:
     async def _run_query_message(self, statements: list[Statement]) -> None:
         """As in PostgreSQL, no statement runs unless all of them parse."""
         if not statements:
-            self._connection.write(messages.EMPTY_QUERY_RESPONSE)
+            await self._run_empty_statement()
         has_change = any(statement.keyword in _DDL_KEYWORDS for statement in statements)
         for statement in statements if has_change and len(statements) > 1 else statements[1:]:
             if commands.is_session_command(statement):
@@ -296,9 +296,14 @@ class Session:
         else:
             self._connection.write(messages.NO_DATA)
 
+    async def _run_empty_statement(self) -> None:
+        """Pools check a connection this way, so it fails if any other statement of the user would."""
+        await self._executor.refresh_user()
+        self._connection.write(messages.EMPTY_QUERY_RESPONSE)
+
     async def _execute_portal(self, portal: _Portal, max_row_count: int, is_simple: bool) -> None:
         if portal.prepared.statement is None:
-            self._connection.write(messages.EMPTY_QUERY_RESPONSE)
+            await self._run_empty_statement()
             return
         self._transaction.check_statement(portal.prepared.statement)
         async with self._backend.run_cancelable(self._settings.statement_timeout_s):
