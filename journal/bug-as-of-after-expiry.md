@@ -19,3 +19,5 @@ Expiries from before the upgrade, or from before the loss of every copy of the m
 
 **Test.** `test_as_of_gives_the_same_rows_or_is_refused_after_some_have_expired` in `tests/views/test_retention_limits.py`.
 The original case passes on a cluster.
+
+An independent test repeated the case on a cluster, and it passed.

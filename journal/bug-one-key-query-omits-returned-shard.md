@@ -16,3 +16,5 @@ from the published view, and a query that goes past a lagging shard's tick alway
 
 **Test.** `test_find_shards_covers_the_maps_of_rows_that_a_lagging_shard_stamps_later` in `tests/store/test_writer.py`,
 and `tests/views/test_lagging_shard_scans.py`.
+
+An independent test repeated the case on a cluster, and it passed.

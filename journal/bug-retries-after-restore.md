@@ -20,3 +20,5 @@ table, so restoring one table imports all of them, until they expire. An ordinar
 listing has no routing left, so its retry is refused. Avoiding that would hold back every insert for two ticks in each backup.
 
 **Test.** `tests/backup/test_unfinished_batches.py`.
+
+An independent test retried 3,232 batches after each of two restores without an error, and found [one case](bug-truncated-batch-duplicated-after-restore.md) beside `TRUNCATE`.

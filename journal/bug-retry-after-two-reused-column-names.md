@@ -11,3 +11,5 @@
 **Cost.** A keyed batch that is refused is decoded once more for each reused name.
 
 **Test.** `tests/store/test_retry_schemas.py`.
+
+An independent test repeated the case on a cluster, and it passed.

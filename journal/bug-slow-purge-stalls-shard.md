@@ -15,3 +15,5 @@ and the next checkpoint continues it.
 ends later.
 
 **Test.** `test_purge_with_a_slow_condition_continues_in_later_checkpoints` in `tests/store/test_tombstones.py`.
+
+An independent test repeated the case on a cluster, and every answer was complete.

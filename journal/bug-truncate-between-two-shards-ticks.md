@@ -15,3 +15,5 @@ its tick.
 
 **Test.** `test_finish_of_truncated_pieces_is_ignored_if_the_home_shard_closed_the_tick_first` in
 `tests/store/test_tombstones.py`.
+
+An independent test repeated the case eight times on a cluster, without a duplicate.

@@ -13,3 +13,5 @@
 not seen. The index gains the optional field `tick_jumps`.
 
 **Test.** The last three in `tests/backup/test_repeated_restores.py`.
+
+In an independent test on clusters, a backup that was 30 days ahead was restored, and one over the source of a restore was refused.

@@ -6,7 +6,7 @@ import dataclasses
 import pyarrow as pa
 import pytest
 
-from draftmark.backup import export
+from draftmark.backup import export, unfinished_batches
 from draftmark.errors import DraftmarkError
 from draftmark.ingest import writer as writer_module
 from draftmark.ingest.dispatcher import Dispatcher
@@ -39,8 +39,8 @@ def run_operator(tmp_path, monkeypatch):
     return run_operator
 
 
-async def write_batch(operator, key):
-    context, schema = operator.cluster.context, (await operator.read_tables())["events"]
+async def write_batch(operator, key, schema=None):
+    context, schema = operator.cluster.context, schema or (await operator.read_tables())["events"]
     lanes = pa.array([str(index % 50) for index in range(ROW_COUNT)]).dictionary_encode()
     rows = pa.table([lanes, ALL_ROWS], schema=schema.to_arrow())
     await (writer := BatchWriter(context, ShardClient(context), lambda: MAX_TICK)).start()
@@ -51,14 +51,16 @@ async def write_batch(operator, key):
         await writer.close()
 
 
-async def write_one_piece(operator, key):
-    """Leave the batch unfinished, with one more piece stored."""
+async def write_one_piece(operator, key, statement=None, chunk_index=0):
+    """Leave the batch unfinished, with one more piece stored. `statement` runs once the batch's record is open."""
     submit_chunk, chunks = Dispatcher.submit_chunk, []
 
     async def submit_first_piece(dispatcher, schema, chunk, get_lease_tick):
         chunks.append(chunk)
-        if len(chunks) > 1:
+        if len(chunks) != chunk_index + 1:
             return {}
+        if statement:
+            await operator.run_sql(statement)
         is_selected = (route := chunk.route_rows()) == route[0]
         piece = dataclasses.replace(chunk, rows=chunk.rows.filter(is_selected), route_rows=route[is_selected].copy)
         await submit_chunk(dispatcher, schema, piece, get_lease_tick)
@@ -138,4 +140,36 @@ def test_a_batch_that_finishes_just_after_the_watermark_is_completed(run_operato
         await write_batch(operator, "key")
         assert await read_costs(operator) == ALL_ROWS
 
+    run_operator(scenario)
+
+
+@pytest.mark.parametrize("key", ["permanent:key", "key"])
+def test_a_batch_that_spans_a_truncation_is_completed_after_a_restore(run_operator, key):
+    async def scenario(operator):
+        await write_one_piece(operator, key, "TRUNCATE events")
+        await replace_with_backup(operator)
+        assert 0 < len(await read_costs(operator)) < ROW_COUNT
+        await write_batch(operator, key)
+        assert await read_costs(operator) == ALL_ROWS
+
+    run_operator(scenario)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_an_abandoned_batch_that_spans_a_truncation_is_refused(run_operator, monkeypatch, is_finished):
+    async def scenario(operator):
+        async def finish_first_attempt():
+            if is_finished:
+                await write_batch(operator, "key", schema)
+
+        schema = (await operator.read_tables())["events"]
+        await write_one_piece(operator, "key", chunk_index=1)
+        await write_one_piece(operator, "key", "TRUNCATE events")
+        with run_before(export.BackupWriter, "_export_records", finish_first_attempt):
+            await replace_with_backup(operator)
+        assert 0 < len(await read_costs(operator)) < ROW_COUNT
+        with pytest.raises(DraftmarkError, match="a backup cut it"):
+            await write_batch(operator, "key")
+
+    monkeypatch.setattr(unfinished_batches, "_is_completable", lambda *_: False)
     run_operator(scenario)

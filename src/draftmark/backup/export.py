@@ -129,7 +129,7 @@ class BackupWriter:
         """Return the names of the files of finished records, and the unfinished batches with rows in the backup."""
         context = self._context
         await wait_for_view(context, state.period.max_opened_tick)  # An idle tick can outlast a replica's timeout.
-        batches = await list_unfinished_batches(context, self._shard_client, state)
+        batches, last_piece_ticks = await list_unfinished_batches(context, self._shard_client, state)
         # A batch that is still unfinished at a later tick had released none of its pieces when they were listed.
         min_tick = (await wait_for_view(context, await read_issued_tick(context) + 1)).tick if batches else 0
         batch_ids = {batch.routing.batch_id for batch in batches}
@@ -138,7 +138,7 @@ class BackupWriter:
         async def export_shard_records(shard_id: int) -> ExportRecordsResponse:
             prefix = get_batch_name_prefix(shard_id, state.tick)
             request = ExportRecordsRequest(
-                shard_id, state.period, owner_ids, self._location, prefix, batch_ids, min_tick
+                shard_id, state.period, owner_ids, self._location, prefix, batch_ids, min_tick, last_piece_ticks
             )
             return await self._shard_client.call_replica(shard_id, EXPORT_RECORDS, request, _CALL_TIMEOUT_S)
 

@@ -34,8 +34,11 @@ _CALL_TIMEOUT_S = 30.0
 
 async def list_unfinished_batches(
     context: ProcessContext, shard_client: ShardClient, state: ClusterState
-) -> list[UnfinishedBatch]:
-    """Return those that a restored table can complete. Each is valid only if its record is still open afterwards."""
+) -> tuple[list[UnfinishedBatch], dict[bytes, int]]:
+    """Return those that a restored table can complete, and by batch id the tick of each other batch's last piece.
+
+    Each batch is valid only if its record is still open afterwards.
+    """
     schemas = {schema.table_id: schema for schema in state.schemas}
     responses = await gather_or_cancel(
         shard_client.call_replica(key, LIST_UNFINISHED, ListUnfinishedRequest(key, state.period), _CALL_TIMEOUT_S)
@@ -46,6 +49,7 @@ async def list_unfinished_batches(
         for piece_id, tick in response.piece_ticks.items():
             chunk_index = int.from_bytes(piece_id[BATCH_ID_BYTES:], "little")
             pieces[piece_id[:BATCH_ID_BYTES]].append((chunk_index, shard_id, tick))
+    last_ticks = {batch_id: max(tick for *_, tick in each) for batch_id, each in pieces.items()}
     batches, routing_maps = [], dict[str, bytes]()
     for batch_key, record in (item for response in responses for item in response.records.items()):
         schema, routing = schemas.get(record.table_id), record.routing
@@ -57,13 +61,15 @@ async def list_unfinished_batches(
             restored = RestoredPieces(routing.batch_id, routing_map, routing.shard_id, tuple(pieces[routing.batch_id]))
             routing = replace(routing, restored=routing.restored + (restored,) * bool(restored.pieces))
             batches.append(UnfinishedBatch(schema.table_id, batch_key, record.digest, routing, record.is_permanent))
-    return sorted(batches, key=lambda batch: batch.batch_key)
+            last_ticks.pop(routing.batch_id, None)
+    return sorted(batches, key=lambda batch: batch.batch_key), last_ticks
 
 
 def _is_completable(schema: TableSchema, record: OpenRecord, pieces: list[tuple[int, int, int]]) -> bool:
-    """Return whether the batch is newer than the last TRUNCATE, and its pieces are of its own chunks."""
+    """Return whether the record or a piece is newer than the last TRUNCATE, and the pieces are of its own chunks."""
+    last_tick = max([record.opened_tick, *(tick for *_, tick in pieces)])
     has_own_chunks = all(chunk_index < FIRST_RESTORED_CHUNK_INDEX for chunk_index, *_ in pieces)
-    return record.opened_tick > schema.truncated_tick and has_own_chunks and not record.routing.original_chunk_row_count
+    return last_tick > schema.truncated_tick and has_own_chunks and not record.routing.original_chunk_row_count
 
 
 async def reopen_batches(context: ProcessContext, table: TableBackup, target: TableSchema) -> None:

@@ -81,6 +81,7 @@ class ExportRecordsRequest(msgspec.Struct, frozen=True):
     name_prefix: str
     omitted_batch_ids: set[bytes]  # The files omit those of these batches that are unfinished,
     min_tick: int  # once the replica has closed this tick.
+    last_piece_ticks: dict[bytes, int]  # By batch id. An earlier TRUNCATE must not release an abandoned batch's key.
 
 
 class ExportRecordsResponse(msgspec.Struct, frozen=True):
@@ -139,7 +140,9 @@ def _select_records(records: np.ndarray, owner_tags: np.ndarray, period: QuietPe
         raise DraftmarkError(ErrorCode.UNAVAILABLE, _CONFLICT_MESSAGE)
     ordinary = records[records["expiry_age_us"] < MIN_OWNER_TAG]
     ordinary["expiry_age_us"] -= age_us
-    ordinary["last_tick"][ordinary["last_tick"] > period.through_tick] = ABANDONED_TICK
+    is_partial = ordinary["last_tick"] > period.through_tick
+    # Only a TRUNCATE after the last possible piece may release the key.
+    ordinary["first_tick"][is_partial], ordinary["last_tick"][is_partial] = period.through_tick, ABANDONED_TICK
     return np.concatenate([permanent, ordinary])
 
 
@@ -244,8 +247,12 @@ class _BackupService:
             await asyncio.sleep(0.05)
         state, archived_records = store.open_batch_records()
         open_ids = request.omitted_batch_ids.intersection(each.routing.batch_id for each in state.open_records.values())
+
+        def get_last_tick(record: OpenRecord) -> int:
+            return max(record.opened_tick, request.last_piece_ticks.get(record.routing.batch_id, 0))
+
         abandoned = {
-            key: record.to_abandoned()._replace(first_tick=min(record.opened_tick, period.through_tick))
+            key: record.to_abandoned()._replace(first_tick=min(get_last_tick(record), period.through_tick))
             for key, record in _select_open_records(state, period).items()
             if record.table_id in request.owner_ids and record.routing.batch_id not in open_ids
         }
