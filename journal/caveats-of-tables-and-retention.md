@@ -17,7 +17,7 @@ The IDs are those of the list of 0.3.0's promises.
 - **X44 and X45, stalls.** Each is a retryable refusal where going on could duplicate, revive or omit rows.
 - **X52, untested areas.** The independent test of the core injected fsync errors, and that of the operator's tools tried upgrades. No real Kafka
   broker has been tested.
-- **X53, the counts on 470 servers.** Open, as known bug 6.7.
+- **X53, the counts on 470 servers.** That run stays unverified. A fault test on 260 nodes [found no duplicate](bug-counts-on-many-nodes.md).
 - **Contradiction 10.** A watermark names the same rows or is refused, also [after an expiry](bug-as-of-after-expiry.md). The pages now name
   both causes of that refusal.
 - **Contradiction 11.** All pages now say that the model budget is a target, which models exceed until they are retrained.
