@@ -8,8 +8,7 @@ The IDs are those of the list of 0.3.0's promises.
   for every insert. A retry of that batch is refused with the reason, and [stores nothing twice](bug-truncate-between-two-shards-ticks.md).
 - **X9, a change that timed out.** No protocol can tell a lost request from a lost response. What a `ROLLBACK` could not undo and would
   destroy is now refused inside a transaction.
-- **X23, a suspended gateway whose two clocks both stop.** Not fixed, and not tried. Each query still reads the newest published
-  view, so a wrong label also needs publication to have stalled for 30 s while other gateways acknowledged rows. It then lasts at most 30 s.
+- **X23, a suspended gateway whose two clocks both stop.** [Fixed](bug-suspended-gateway-says-complete.md).
 - **X26 and X27, calibrated intervals.** The promise is a rate over many queries. Each systematic miss that was found has its own file.
 - **X34, X35, X54 and contradiction 4.** They concern width, speed and traffic, and admit no loss or wrong answer. The README states them.
 - **X39, rows that outlive their retention.** Fixed [after a restore](bug-restored-rows-outlive-retention.md) and for a

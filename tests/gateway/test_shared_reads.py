@@ -105,6 +105,18 @@ def test_one_read_serves_the_queries_of_all_processes(monkeypatch):
     asyncio.run(run())
 
 
+def test_read_that_shows_stopped_clocks_is_not_shared(monkeypatch):
+    async def run():
+        coordinator, shared_read = MemoryCoordinator(), SharedRead()
+        monkeypatch.setattr(coordinator, "get_clock_gain_s", lambda: 60)
+        reader = FloorReader(coordinator, lambda entry: None, shared_read)
+        for _ in range(2):
+            assert await reader.read_floor() == 0
+            assert shared_read.get_result() == NO_RESULT
+
+    asyncio.run(run())
+
+
 def test_stalled_or_failing_process_does_not_affect_the_others(monkeypatch):
     async def stall_read(key, min_revision):
         await asyncio.Event().wait()

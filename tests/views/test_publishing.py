@@ -4,7 +4,7 @@ import pytest
 
 from draftmark.controller import job_retries, retention, training, training_policy
 from draftmark.controller.view import ModelKind
-from draftmark.coordinator.records import get_table_key
+from draftmark.coordinator.records import TICK_KEY, encode_record, get_table_key
 from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
@@ -227,6 +227,19 @@ def test_gateways_of_one_host_download_each_file_once(tmp_path):
         first, second, other_host = (gateway.get_status()["model_bytes_fetched"] for gateway in gateways)
         assert model_bytes <= first + second < 1.5 * model_bytes
         assert other_host >= model_bytes
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_gateway_whose_clocks_stood_still_is_stale_without_a_controller(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        await cluster.stop_nodes(*cluster.node_ids)
+        monkeypatch.setattr("draftmark.gateway.watermark.FRESHNESS_LIMIT_S", 1000)
+        await cluster.coordinator.commit_transaction({}, {TICK_KEY: encode_record(2**60)})  # No view can pass it.
+        await cluster.views.read_acknowledged_tick()
+        assert (await cluster.acquire_view()).status == "complete"
+        monkeypatch.setattr(cluster.coordinator, "get_clock_gain_s", lambda: 1000)
+        assert (await cluster.acquire_view()).status == "stale"
 
     run_scenario(tmp_path, scenario)
 

@@ -77,6 +77,10 @@ class Coordinator(Protocol):
 
     incarnation: bytes  # Of the client's fence; empty if it has none.
 
+    def get_clock_gain_s(self) -> float:
+        """Return how far the members' clocks have jumped ahead of this host's, which a suspension can stop."""
+        ...
+
     async def read_entry(self, key: str) -> Entry | None:
         """Read one key linearizably."""
         ...

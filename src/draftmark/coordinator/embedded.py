@@ -75,6 +75,9 @@ class EmbeddedCoordinator:
         self._address = config.endpoints[0]
         self._client = RpcClient(secret, config.tls)
 
+    def get_clock_gain_s(self) -> float:
+        return 0.0  # It listens only on loopback, so all processes share their clocks.
+
     async def read_entry(self, key: str) -> Entry | None:
         return (await self._call(READ_ENTRY, ReadEntryRequest(self._get_required_state(), key))).entry
 

@@ -115,6 +115,9 @@ class EtcdCoordinator:
         self._inspector = EtcdInspector(self._pool)
         self._is_member_count_verified = False
 
+    def get_clock_gain_s(self) -> float:
+        return sum(member.clock_gain_s for member in self._pool.members)
+
     async def read_entry(self, key: str) -> Entry | None:
         return (await self._read_range({"key": _encode_key(key)}))[1].get_first_entry()
 

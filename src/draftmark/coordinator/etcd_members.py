@@ -1,11 +1,13 @@
 """HTTP requests to the members of an etcd cluster, hedged so that no single member can stall a call."""
 
 import asyncio
+import math
 import re
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from email.utils import parsedate_to_datetime
 from types import SimpleNamespace
 from typing import Any, TypeVar
 
@@ -36,6 +38,13 @@ class Member:
     leader_contact_time: float = 0.0  # When it last completed a request that needs the leader (monotonic).
     active_request_count: int = 0
     connection_count: int = 0  # Ever opened to it.
+    max_clock_offset_s: float = math.inf  # Its wall clock minus time.monotonic(), at its last response.
+    clock_gain_s: float = 0.0  # The sum of the proven increases of that offset.
+
+    def record_clock(self, date_s: float, sent_at_s: float, received_at_s: float) -> None:
+        """`date_s` is the member's clock, rounded down to a second, at some time between the other two."""
+        self.clock_gain_s += max(date_s - received_at_s - self.max_clock_offset_s, 0)
+        self.max_clock_offset_s = date_s + 1 - sent_at_s
 
 
 async def _count_connection(_: object, trace: SimpleNamespace, __: object) -> None:
@@ -156,7 +165,10 @@ class MemberPool:
     ) -> tuple[int, bytes]:
         headers = _REQUIRE_LEADER_HEADERS | authorization if needs_leader else authorization
         send = self._session.get if body is None else self._session.post
+        sent_at_s = time.monotonic()
         async with send(member.url.with_path(path), data=body, headers=headers, trace_request_ctx=member) as response:
+            if date := response.headers.get("Date"):
+                member.record_clock(parsedate_to_datetime(date).timestamp(), sent_at_s, time.monotonic())
             return response.status, await response.read()
 
     async def _renew_token(self, member: Member, rejected_authorization: dict[str, str]) -> None:

@@ -29,6 +29,9 @@ class MemoryCoordinator:
         self._compacted_revision = revision
         self._change_events: dict[str, asyncio.Event] = {}
 
+    def get_clock_gain_s(self) -> float:
+        return 0.0
+
     async def read_entry(self, key: str) -> Entry | None:
         return self._entries.get(key)
 

@@ -19,6 +19,8 @@ SHARED_READ_INTERVAL_S = 0.01
 MAX_SHARED_WAIT_S = 0.025  # After this, a process stops relying on the reads of the others.
 
 _SHARING_WINDOW_S = 0.25
+# Only a read of its own shows a process that its clocks were stopped. Each one reads the issued tick every second.
+_UNSHARED_AFTER_CLOCK_GAIN_S = 10.0
 _POLL_INTERVAL_S = 0.002
 _MIN_TIMER_S = 0.001  # The event loop rounds a shorter delay to zero.
 _MAX_PENDING_READ_COUNT = 256
@@ -44,6 +46,8 @@ class FloorReader:
         self._waiters: deque[_Waiter] = deque()  # In arrival order. No read of this process is in flight for them.
         self._next_poll: asyncio.Handle | None = None
         self._pending_reads: set[asyncio.Task[None]] = set()
+        self._clock_gain_s = 0.0
+        self._unshared_until_s = 0.0
 
     async def close(self) -> None:
         if self._next_poll is not None:
@@ -109,7 +113,11 @@ class FloorReader:
         floor_tick = self.tracker.record_majority(
             [decode_view(entry.value, ViewRecord).tick if entry else 0 for entry in entries]
         )
-        self._shared_read.publish_result(ReadResult(sent_at_s, floor_tick))
+        if (clock_gain_s := self._coordinator.get_clock_gain_s()) > self._clock_gain_s + 1:
+            self._unshared_until_s = time.monotonic() + _UNSHARED_AFTER_CLOCK_GAIN_S
+        self._clock_gain_s = clock_gain_s
+        if time.monotonic() >= self._unshared_until_s:
+            self._shared_read.publish_result(ReadResult(sent_at_s, floor_tick))
         for entry in filter(None, entries):
             self._observe_entry(entry)
         return floor_tick

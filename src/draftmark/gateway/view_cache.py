@@ -14,7 +14,7 @@ from typing import Literal
 from draftmark.controller.model_messages import ControllerReport, GatewayReport
 from draftmark.controller.recovery import OFFER_MANIFEST
 from draftmark.controller.view import VIEW_KEY, ModelKind, ViewRecord, decode_view, encode_view
-from draftmark.coordinator.base import Entry
+from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -41,8 +41,9 @@ _RETRY_DELAY_S = 0.2
 _MONOTONIC_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)  # CLOCK_BOOTTIME includes suspension.
 
 
-def read_clocks() -> ClockReading:
-    return ClockReading(time.clock_gettime(_MONOTONIC_CLOCK), time.time())
+def read_clocks(coordinator: Coordinator) -> ClockReading:
+    """If a suspension stops both clocks of this host, the coordinator's clocks show it at the next read."""
+    return ClockReading(time.clock_gettime(_MONOTONIC_CLOCK) + coordinator.get_clock_gain_s(), time.time())
 
 
 @dataclass(eq=False)
@@ -149,15 +150,15 @@ class ViewCache:
 
     def is_fresh(self, tick: int) -> bool:
         """Return whether `tick` is known to cover every row acknowledged more than 30 s ago."""
-        return self._freshness.is_fresh(tick, read_clocks())
+        return self._freshness.is_fresh(tick, read_clocks(self._context.coordinator))
 
     def get_lag_s(self) -> float:
         """Return an upper bound on the age of the acknowledged rows that the watermark omits; infinity if unknown."""
-        return self._freshness.compute_lag_s(self._tick, read_clocks())
+        return self._freshness.compute_lag_s(self._tick, read_clocks(self._context.coordinator))
 
     async def read_acknowledged_tick(self) -> int:
         """Return a tick that covers every row acknowledged before this call."""
-        sent_at = read_clocks()
+        sent_at = read_clocks(self._context.coordinator)
         entry = await self._context.coordinator.read_entry(TICK_KEY)
         issued_tick = decode_record(entry.value, int) if entry else 0
         self._freshness.record_read(issued_tick, sent_at)
