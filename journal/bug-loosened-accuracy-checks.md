@@ -6,6 +6,7 @@
 |---|---|---|
 | `is_verified` of `bench suite` | It needed only pooled coverage, and tests of classes that small runs do not have. | It also limits gross misses, allows no false certain claim, and needs 100 answered queries and 95% in each mix. `test_pooled_coverage_hides_no_failure` breaks each rule alone. |
 | The suite's cluster test | It had dropped `empty_unmarked == 0` and the verdict. | Both are back. |
+| The differential test | It had five seeds for six, and needed 80% answered for 85%. | Both are back, and 90.7 to 93.3% are answered. |
 | The attack tables' guard | It had shrunk to 100,000 rows and 10 queries. | 200,000 and 25, in `test_attack_tables.py`. It takes about 150 s on two loaded cores. |
 | A frequent value in a delta | `high / 4 < low` had become `0 < low`. | Restored |
 | Pruned groups | Their intervals only had to overlap the complete ones. | Each estimate is inside the other's interval again. They are not equal, since the listed groups share the sample's evidence. |

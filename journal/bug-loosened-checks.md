@@ -31,3 +31,20 @@ One run had the full load, on 13 shared cores of a host at a load average of abo
 violated no safety rule, but 76 of 2,158 estimates were refused with 429 or 503 while a host was added and removed.
 The test allows none, so it would fail whenever CI is short of CPU, and it keeps a quarter of the load. It was not
 run on idle cores, so a cause in the product is not ruled out. `rolling-restart` and `replace-node` have the full load, without TLS.
+
+## Review of all changed checks
+
+A reader who wrote none of them compared every test line of eb3d38c that 8802aa2 changed or removed and that has an assertion, seed,
+timeout or size. None is less strict about behavior that is still promised.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The fault checker's retention rule | Above | It has the old bound for the answers that were checked, from more ticks. |
+| `test_scale_promises.py` | The valid history covers 10 of 10 cells, not 8 | The stricter check rejects 8 of 10. |
+| `error_scenarios.py` | Three scenarios and those of the mixture turn off more terms | New terms cover the same errors. Each scenario must still fail without its own term and pass with it. |
+| `test_intervals.py` | An unproven `CASE` has width | I3 requires it. |
+| `test_suite.py` | The pooled class `all` may fail beside the planted one | It contains the planted misses. The verdict is asserted again. |
+| `test_access.py`, `test_user_sessions.py` | A session ends after a new password | It had only to gain no rights. |
+| `test_http_limits.py`, `test_memory_cap.py` | The connections are authenticated, by two users | The limits have the same values, and now count authenticated connections. |
+| `test_routing_history.py` | One more key stays | The bound on all others is unchanged. |
+| `test_top_groups.py`, `test_deltas.py`, `test_coverage.py`, the differential test | Tighter conditions | Stricter |
