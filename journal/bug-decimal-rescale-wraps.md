@@ -13,3 +13,7 @@
 **Test.** `test_answer_agrees_with_postgres` in `tests/differential/test_known_cases.py`.
 
 In the independent test of this fix, four more such results agreed with PostgreSQL on a real cluster, in mode `exact`.
+
+The decoder of input uses the same cast, but keeps only results below 10^18, and refuses scales below -18. Of 68,021
+decimals, many of them built to wrap to a small number, it stored none wrongly. Arrow detects a product whose magnitude
+fell, so a miss needs an input and a result both below 10^18. Lattice reduction shows no such pair for any factor up to 10^36.

@@ -1,13 +1,16 @@
-# A request pipelined after `Upgrade: h2c` is discarded (open)
+# A request pipelined after `Upgrade: h2c` was discarded
 
 **Found by** the independent test of the gateway's limits. 0.3.0 has the bug too.
 
-**Symptom.** The request gets 400, a reset or no response. In the last case, a client takes the next response for it.
-Without pipelining, the header does no harm.
+**Symptom.** The request got 400, a reset or no response. In the last case, a client took the next response for it.
 
-**Cause.** aiohttp's parser discards the rest of its input after an upgrade that it does not support.
+**Cause.** aiohttp's parser discards the rest of its input after an upgrade that it does not support, and does not say
+whether there was any.
 
-**Fix.** None has been attempted.
+**Fix.** The response to any upgrade offer has `Connection: close`, and no later request of that connection runs. A real
+gateway answered the first of two such requests, and closed the connection.
 
-**Test.** `test_request_pipelined_after_an_upgrade_offer_is_answered` in `tests/gateway/test_http_limits.py` is expected
-to fail.
+**Cost.** A client that offers `h2c` with every request, as Java's `HttpClient` does without TLS unless it is set to HTTP/1.1,
+opens a connection for each.
+
+**Test.** `test_response_to_an_upgrade_offer_ends_the_connection` in `tests/gateway/test_http_limits.py`.

@@ -522,6 +522,14 @@ def test_unix_time_of_1978_is_not_a_compact_time_of_2529():
     assert decode_times("ms", [252_901_100_000]) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the majority of a batch decides what is a compact date")
-def test_compact_date_is_bad_in_every_batch():
-    assert decode_times("s", [20270113]) == decode_times("s", [20270113, 1_799_000_000, 1_799_000_000])
+@pytest.mark.parametrize("other_number", [1_799_000_000, 1, 55_555_555, 155_555_555_555])
+@pytest.mark.parametrize(("epoch_unit", "number"), [("s", 20270113), ("s", 202701), ("ms", 202701131030)])
+def test_compact_date_is_bad_in_every_batch(epoch_unit, number, other_number):
+    assert decode_times(epoch_unit, [number]) == decode_times(epoch_unit, [number, other_number, other_number]) == [0]
+
+
+@pytest.mark.parametrize("other_value", [b"1", b'"1"'])
+def test_json_number_with_an_exponent_is_an_integer_in_every_batch(other_value):
+    schema = parse_statement("CREATE TABLE t (x BIGINT)").schema
+    (rows,), causes = DECODER.decode_values(schema, [b'{"x": 1.23E+11}', b'{"x": %s}' % other_value])
+    assert (rows["x"].to_pylist(), causes) == ([123_000_000_000, 1], {})

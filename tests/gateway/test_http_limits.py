@@ -276,18 +276,21 @@ def test_upload_during_an_orderly_stop_is_not_taken_for_oversized_headers(cluste
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, reason="aiohttp's parser discards the bytes that follow a request with `Upgrade: h2c`")
-def test_request_pipelined_after_an_upgrade_offer_is_answered(cluster, open_gateway):
-    template = b"GET %s HTTP/1.1\r\nHost: x\r\n%s\r\n"
+@pytest.mark.parametrize("protocol", ["h2c", "websocket"])
+@pytest.mark.parametrize("row_count", [1, 100_000])
+def test_response_to_an_upgrade_offer_ends_the_connection(cluster, session, open_gateway, protocol, row_count):
+    table, body = session.create_table("x BIGINT"), b"x\n" + b"1\n" * row_count
+    headers = f"Connection: Upgrade\r\nUpgrade: {protocol}\r\nContent-Length: {len(body)}"
+    offer = encode_upload_head(table, cluster.token, headers) + body
 
     async def check(client):
         reader, writer = await asyncio.open_connection(client.base_url.host, client.base_url.port)
-        writer.write(template % (b"/ready", b"Connection: Upgrade\r\nUpgrade: h2c\r\n") + template % (b"/missing", b""))
-        await reader.readline()
-        writer.write(template % (b"/ready", b"Connection: close\r\n"))
-        statuses.extend(re.findall(rb"HTTP/1.1 (\d+)", await asyncio.wait_for(reader.read(), 20)))
+        writer.write(offer + encode_uploads(table, cluster.token, [5]))
+        head = await reader.readuntil(b"\r\n\r\n")
+        assert head.startswith(b"HTTP/1.1 200")
+        assert b"Connection: close" in head
+        assert b"HTTP/1.1" not in await asyncio.wait_for(reader.read(), 20)
         writer.close()
 
-    statuses = []
     run_with_server(open_gateway, cluster.token, check)
-    assert statuses == [b"401", b"200"]
+    assert session.run_query(f"SELECT COUNT(*) FROM {table}", mode="exact")["rows"][0][0] == row_count

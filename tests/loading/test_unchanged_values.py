@@ -95,6 +95,13 @@ COMMA, EPOCH, MARKER = {"decimal": "comma"}, {"epoch_unit": "ms"}, {"null": "-99
         ("TIMESTAMP", "x\n20270113\n99991231\n", EPOCH, "--epoch-unit"),
         ("TIMESTAMP", {"x": [20270113, 0, 99999999]}, EPOCH, "--epoch-unit"),
         ("TIMESTAMP", "x\n20270113\n20270114\n20271301\n", EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", "x\n20270113\n1799834400000\n1799834400000\n", EPOCH, "row 1.*--epoch-unit"),
+        (
+            "TIMESTAMP",
+            '{"x":189907200000}\n{"x":189993600000}\n{"x":190080000000}\n',
+            EPOCH,
+            [datetime(1976, 1, day) for day in (8, 9, 10)],
+        ),
         ("TEXT", {"x": [b"K\xf6ln"]}, {"encoding": "cp1252"}, "--encoding"),
         ("DATE", "x\n202701\n", EPOCH, "--epoch-unit"),
         ("TIMESTAMP", "x\n2027011310\n", EPOCH, "--epoch-unit"),

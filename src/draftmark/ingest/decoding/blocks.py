@@ -38,9 +38,9 @@ def choose_notation(kind: TextKind | None, notation: Notation, texts: pa.Array) 
     """JSON numbers and directory names do not decide the input's decimal mark, and their points never group digits."""
     if kind not in (TextKind.JSON_LITERAL, TextKind.DIRECTORY_NAME):
         return notation
-    decimal = notation.decimal
     if kind is TextKind.JSON_LITERAL:
-        decimal = "point"
-    elif decimal == "comma" and "," not in (texts[0].as_py() or ""):  # Every row has the same directory name.
+        return dataclasses.replace(notation, decimal="point", delimiter=None)
+    decimal = notation.decimal
+    if decimal == "comma" and "," not in (texts[0].as_py() or ""):  # Every row has the same directory name.
         decimal = None
     return dataclasses.replace(notation, decimal=decimal, delimiter=None, is_uniform=False)

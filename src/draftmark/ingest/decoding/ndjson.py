@@ -186,10 +186,12 @@ def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, r
                 columns[name][index] = text.encode(errors="surrogatepass")
     if schema is not None and not columns:
         columns[schema.columns[0].name] = [None] * len(lines)
-    for name in string_names.intersection(fraction_indices):
+    for name, indices in fraction_indices.items():
         if schema is not None and schema.get_column(name).storage_type in (StorageType.BIGINT, StorageType.DOUBLE):
-            for index in fraction_indices[name]:
-                columns[name][index] = _remove_decimal_point(columns[name][index] or b"")
+            for index in indices:
+                number = columns[name][index] or b""
+                if name in string_names or b"E+" in number:  # As text, 1.23E+11 is a number that Excel has rounded.
+                    columns[name][index] = _remove_decimal_point(number)
     kinds = {name: TextKind.JSON_STRING if name in string_names else TextKind.JSON_LITERAL for name in columns}
     arrays = [pa.array(values, pa.binary()).view(pa.string()) for values in columns.values()]
     return pa.Table.from_arrays(arrays, schema=pa.schema(starmap(create_text_field, kinds.items())))

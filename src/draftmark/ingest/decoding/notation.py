@@ -25,7 +25,7 @@ class Notation:
     excluded_names: frozenset[str] = frozenset()
     single_column_delimiter: str = "comma"  # Applies if the header has no delimiter.
     needs_strict_parser: bool | None = None  # Whether Arrow's CSV parser would misread the input.
-    is_uniform: bool = True  # Whether one value's decimal mark or date order decides those of the others.
+    is_uniform: bool = True  # Whether some values may decide the reading of the others, as by their decimal mark.
     has_assumed_point: bool = field(default=False, init=False)
     detected_date_orders: dict[str, str] = field(default_factory=dict, init=False)  # By separator.
     exclusion_outcomes: dict[str, bool] = field(default_factory=dict, init=False)  # By the input's column name.

@@ -61,7 +61,7 @@ _COMPACT_TIME_PATTERN = (
     rf"^({_COMPACT_MONTH}(0[1-9]|[12]\d|3[01])?"
     r"|((19|20)\d\d|1753|1899|2999|9999)(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])([01]\d|2[0-3])([0-5]\d){0,2})(\.0+)?$"
 )
-_SENTINEL_PATTERN = r"^(0+|9+|-1)(\.0+)?$"  # These occur among both kinds of numbers.
+_SENTINEL_PATTERN = r"^(0+|9+)(\.0+)?$"  # These occur among both kinds of numbers.
 _COMPACT_CAUSE = "may be a date without separators or, by --epoch-unit, a Unix time; write it as ISO 8601"
 _EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
 
@@ -101,10 +101,26 @@ def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> 
 
 
 def _has_compact_length(numbers: pa.Array, epoch_unit: str) -> bool:
-    """Return whether a number is as long as 202701 to 20270113103000. Ten digits of seconds are a usual Unix time."""
     digit_counts = pc.add(pc.floor(pc.log10(numbers.cast(pa.float64(), safe=False))), 1)
-    compact_counts = [6, 8, 12, 14] if epoch_unit == "s" else [6, 8, 10, 12, 14]
-    return pc.is_in(digit_counts, pa.array(compact_counts, pa.float64())).true_count > 0
+    return pc.is_in(digit_counts, pa.array(_get_compact_digit_counts(epoch_unit), pa.float64())).true_count > 0
+
+
+def _get_compact_digit_counts(epoch_unit: str) -> list[int]:
+    """Return the lengths of 202701 to 20270113103000. Ten digits of seconds are a usual Unix time."""
+    return [6, 8, 12, 14] if epoch_unit == "s" else [6, 8, 10, 12, 14]
+
+
+def _refuse_compact_times(numbers: pa.Array, epoch_unit: str, is_uniform: bool) -> None:
+    """Refuse the numbers that also spell a date. If `is_uniform`, more Unix times of the same length overrule that."""
+    is_compact = pc.match_substring_regex(numbers, _COMPACT_TIME_PATTERN)
+    if not is_compact.true_count:
+        return
+    is_sentinel = pc.match_substring_regex(numbers, _SENTINEL_PATTERN)
+    for digit_count in _get_compact_digit_counts(epoch_unit):
+        has_length = pc.match_substring_regex(numbers, rf"^\d{{{digit_count}}}(\.\d+)?$")
+        is_ambiguous = pc.and_(has_length, is_compact)
+        if not is_uniform or 2 * is_ambiguous.true_count >= pc.and_not(has_length, is_sentinel).true_count:
+            refuse_values(numbers, is_ambiguous, _COMPACT_CAUSE)
 
 
 def _check_range(counts: pa.Array, unit_us: int, column: Column, margin_us: int = 0) -> None:
@@ -165,11 +181,7 @@ def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa
         elif is_date:
             refuse_values(values, is_compact, _COMPACT_CAUSE)
         numbers = pc.if_else(is_epoch, values, None)
-        times = pc.if_else(pc.match_substring_regex(numbers, _SENTINEL_PATTERN), None, numbers)
-        is_compact = pc.match_substring_regex(times, _COMPACT_TIME_PATTERN)
-        is_majority = is_compact.true_count > is_compact.false_count
-        if is_majority and _has_compact_length(times.filter(is_compact), notation.epoch_unit):
-            refuse_values(values, is_compact, _COMPACT_CAUSE)
+        _refuse_compact_times(numbers, notation.epoch_unit, notation.is_uniform)
         epochs = _convert_epochs(numbers, notation.epoch_unit)
         values = pc.if_else(is_epoch, None, values)
     if notation.date_order is None and notation.is_uniform:

@@ -5,7 +5,7 @@ from collections.abc import Coroutine
 from typing import Any, NamedTuple, cast
 
 from aiohttp import EMPTY_PAYLOAD, StreamReader, web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation
@@ -93,7 +93,9 @@ class HttpConnection(web.RequestHandler):
         request_count = self._request_count
         super().data_received(data)
         if self._messages:
-            self._body = self._messages[-1][1]
+            message, self._body = self._messages[-1]
+            if isinstance(message, RawRequestMessage) and message.upgrade:  # The parser may discard what follows it.
+                self._messages[-1] = message._replace(should_close=True), self._body
         if self._body is not body and not body.is_eof():  # aiohttp queues a parser error as the next request.
             body.set_exception(web.RequestPayloadError("its chunked encoding is malformed"))
         is_in_body = body.total_bytes > body_bytes or (not was_complete and (self._reading_paused or body.is_eof()))
