@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from draftmark.controller import deltas, retention, table_updater, training
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
+from draftmark.ingest.writer import BatchWriter
 from draftmark.node.scan_service import SCAN_SHARD, ScanRequest
 from draftmark.replication.client import ShardClient
 from tests.views.harness import COUNT_ALL, TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
@@ -160,6 +161,57 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
             await gateway.execute_statement(QueryRequest("OPTIMIZE TABLE events"), user)
             await check_row_count(1800, "complete")
 
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("key", ["batch", "permanent:batch"])
+@pytest.mark.parametrize("does_shard_return_first", [False, True])
+def test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard(
+    tmp_path, monkeypatch, does_shard_return_first, key
+):
+    async def scenario(cluster):
+        async def close_reachable_shard(collector, shard_id, *arguments):
+            return None if shard_id in cut_shard_ids else await close_shard(collector, shard_id, *arguments)
+
+        async def append_and_fail(*arguments):
+            await append_chunks(*arguments)
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the response is lost")
+
+        async def acquire_view(status):
+            view = await cluster.acquire_view(await cluster.views.read_acknowledged_tick())
+            return view.status == status and view
+
+        cut_shard_ids, close_shard = set(), deltas.DeltaCollector._close_shard
+        monkeypatch.setattr(deltas.DeltaCollector, "_close_shard", close_reachable_shard)
+        schema, lanes = await cluster.create_table(retention_us=30 * HOUR_US), [str(index) for index in range(600)]
+        rows = pa.table([pa.array(lanes).dictionary_encode(), [1.0] * len(lanes)], schema=schema.to_arrow())
+        gateway = GatewayService((await cluster.start_gateway("host-b"))[0], SharedReads())
+        async with gateway.serve():
+            user, request = await gateway.authenticate_token(""), QueryRequest("SELECT COUNT(*) FROM events", "exact")
+            await wait_until(lambda: gateway.insert_rows(schema, rows, "first", user))
+            await wait_for_row_count(cluster.views, schema, 600)
+            cut_shard_ids.add(0)
+            await wait_until(lambda: acquire_view("partial"))
+            with monkeypatch.context() as patch, pytest.raises(DraftmarkError, match="the response is lost"):
+                patch.setattr(BatchWriter, "_append_chunks", append_and_fail)
+                await gateway.insert_rows(schema, rows, key, user)
+            unpublished_row_count = 1200 - (await acquire_view("partial")).count_rows(schema)
+            assert 0 < unpublished_row_count < 600
+            await advance_clocks(cluster, monkeypatch, 36)
+            await wait_for_row_count(cluster.views, schema, 0)
+            if does_shard_return_first:
+                cut_shard_ids.clear()
+                await wait_until(lambda: acquire_view("complete"))
+            assert (await gateway.execute_statement(request, user)).table.column(0)[0].as_py() == 0
+            retry = asyncio.create_task(wait_until(lambda: gateway.insert_rows(schema, rows, key, user)))
+            await asyncio.wait([retry], timeout=1)
+            cut_shard_ids.clear()
+            result = await retry
+            assert (await wait_until(lambda: acquire_view("complete"))).count_rows(schema) == unpublished_row_count
+            assert await wait_until(lambda: gateway.insert_rows(schema, rows, key, user)) == result
+            assert (await gateway.execute_statement(request, user)).table.column(0)[0].as_py() == unpublished_row_count
+
+    append_chunks = BatchWriter._append_chunks
     run_scenario(tmp_path, scenario)
 
 

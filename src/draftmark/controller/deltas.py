@@ -122,7 +122,7 @@ class DeltaCollector:
     ) -> dict[str, int] | None:
         """First drop the rows that expired while the shard lagged, so that no delta counts them."""
         expired = [(key, table.retained_tick) for key, table in tables if table.retained_tick > after_tick]
-        if drops := [DropRows(*each, is_deferred=True) for each in expired]:
+        if drops := [DropRows(*each, is_deferred=True, published_tick=after_tick) for each in expired]:
             request = WriteRequest(shard_id, memoryview(encode_entry([CloseTick(tick), *drops])))
             try:
                 await self._shard_client.call_primary(shard_id, WRITE, request, _RETURN_TIMEOUT_S)

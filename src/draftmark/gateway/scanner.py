@@ -161,7 +161,7 @@ class ShardScanner:
         """Return the lagging shards that no replica can serve, even up to their own ticks."""
 
         async def is_reachable(shard_id: int) -> bool:
-            tick = scope.get_through_tick(shard_id)
+            tick = scope.lagging_shards[shard_id] or 0  # It may not have closed `scope.after_tick`.
             probe = Preview((scope.schema.columns[0].name,), And(), 1)
             request = ScanRequest(b"", shard_id, scope.schema, tick, tick, timeout_s, False, preview=probe)
             try:

@@ -101,7 +101,11 @@ class GatewayService:
         self._admission = QueryAdmission(shared_reads.view)
         self._view_cache = ViewCache(context, shared_reads.view, self._admission.is_busy)
         self._writer = BatchWriter(
-            context, self._shard_client, lambda: self._view_cache.latest_view.tick, lambda: self._view_cache.issued_tick
+            context,
+            self._shard_client,
+            lambda: self._view_cache.latest_view.tick,
+            lambda: self._view_cache.issued_tick,
+            lambda: self._view_cache.latest_view.lagging_shards,
         )
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._health = HealthMonitor(context)

@@ -7,7 +7,7 @@ import random
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 
@@ -103,9 +103,12 @@ class BatchWriter:
         shard_client: ShardClient,
         get_published_tick: Callable[[], int],
         get_issued_tick: Callable[[], int] = lambda: 0,
+        get_lagging_shards: Callable[[], Mapping[int, int | None]] = dict,
     ) -> None:
         self._context = context
         self._get_published_tick = get_published_tick
+        self._get_issued_tick = get_issued_tick
+        self._get_lagging_shards = get_lagging_shards  # Of the published view.
         self._admission = IngestAdmission()
         self._dispatcher = Dispatcher(shard_client, lambda: self._admission.batch_count, get_issued_tick)
         self._shards = ShardDirectory(context.topology, context.config.host_id, self._dispatcher.list_unwritable_shards)
@@ -309,12 +312,16 @@ class BatchWriter:
                 await self._dispatcher.submit_command(home_shard_id, finish)
                 continue
             renew = partial(self._dispatcher.submit_command, home_shard_id, replace(open_command, creates_record=False))
+            published_tick, lagging_shards = self._get_published_tick(), self._get_lagging_shards()
             piece_ticks = await self._append_chunks(batch, maps, result, renew, is_retry or result.routing != routing)
             ticks = [tick for shard_ticks in piece_ticks.values() for tick in shard_ticks.values()]
-            if None not in ticks:
+            may_expire = self._may_expire_unpublished(schema, piece_ticks, published_tick, lagging_shards)
+            if None not in ticks and not may_expire:
                 break
             is_retry = True
             await asyncio.sleep(LEASE_RETRY_S)
+            while may_expire and self._get_published_tick() == published_tick:
+                await asyncio.sleep(LEASE_RETRY_S)
 
         stored_ticks = [tick for tick in ticks if tick is not None] or [result.lease_tick]
         is_retained = batch.idempotency_key is not None
@@ -328,6 +335,24 @@ class BatchWriter:
             self._dispatcher.get_outbox(home_shard_id).flush_commands()
             await asyncio.shield(finished)
         return finish.first_tick, finish.last_tick
+
+    def _may_expire_unpublished(
+        self,
+        schema: TableSchema,
+        piece_ticks: dict[bytes, PieceTicks],
+        published_tick: int,
+        lagging_shards: Mapping[int, int | None],
+    ) -> bool:
+        """Return whether a piece is past half of its retention, and not in the view from before it was sent.
+
+        When its shard returns, such a piece is either published, or dropped and then stored again.
+        """
+        min_tick = self._get_issued_tick() - schema.retention_us // 2 if schema.retention_us else 0
+        return min_tick > 0 and any(
+            (lagging_shards.get(shard_id, published_tick) or 0) < (tick or 0) < min_tick
+            for shard_ticks in piece_ticks.values()
+            for shard_id, tick in shard_ticks.items()
+        )
 
     async def _find_stored_key(self, batch: _Batch, record: BatchOpened) -> tuple[int, int] | None:
         """Return the ticks with which to finish `record`, if its pieces would duplicate rows."""

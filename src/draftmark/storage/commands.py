@@ -117,6 +117,7 @@ class DropRows(_TaggedStruct, frozen=True, tag=6):
     table_id: str
     through_tick: int | None  # None drops the table.
     is_deferred: bool = False  # Counts and models omit the rows at once, but scans can read them until a later drop.
+    published_tick: int | None = None  # No view has covered the dropped rows after it, so a retry stores them again.
 
 
 class AddTombstone(_TaggedStruct, frozen=True, tag=7):

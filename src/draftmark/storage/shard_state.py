@@ -138,6 +138,7 @@ class ShardState(msgspec.Struct):
     recovered_age_us: int = 0  # The age at the last override, if any.
     lost_segments: tuple[tuple[str, int, int], ...] = ()  # (table_id, first_tick, last_tick) of removed damaged files.
     deferred_drop_ticks: dict[str, int] = {}  # By table_id.
+    unpublished_drops: tuple[tuple[str, int, int], ...] = ()  # (table_id, after_tick, through_tick); see DropRows.
 
     @property
     def open_tick(self) -> int:
@@ -181,6 +182,12 @@ class ShardState(msgspec.Struct):
         tick = MAX_TICK if command.through_tick is None else min(command.through_tick, self.closed_tick)
         ticks = self.deferred_drop_ticks if command.is_deferred else self.dropped_ticks
         ticks[table_id] = max(tick, ticks.get(table_id, 0))
+        if command.published_tick is not None:
+            piece_ticks = {each[0] for each in (*self.stored_pieces.values(), *self.permanent_pieces.values())}
+            drops = sorted({*self.unpublished_drops, (table_id, command.published_tick, tick)})
+            self.unpublished_drops = tuple(
+                drop for drop in drops if any(drop[1] < each <= drop[2] for each in piece_ticks)
+            )
         if command.through_tick is None:
             self.open_records = {key: each for key, each in self.open_records.items() if each.table_id != table_id}
             self.permanent_pieces = {key: each for key, each in self.permanent_pieces.items() if each[1] != table_id}
@@ -288,6 +295,8 @@ class ShardState(msgspec.Struct):
             key = piece.piece_id
             record = self.stored_pieces.get(key) or self.permanent_pieces.get(key) or self.released_pieces.get(key)
             tick = record[0] if record is not None and record[0] > command.schema.truncated_tick else None
+            if tick and key not in self.released_pieces and self._is_unpublished_drop(command.schema.table_id, tick):
+                tick = None
             is_new = tick is None and piece.lease_tick >= min_lease_tick
             if is_new and piece.is_permanent:
                 self.permanent_pieces[key] = (self.open_tick, command.schema.table_id)
@@ -307,6 +316,9 @@ class ShardState(msgspec.Struct):
         is_all_new = all(is_new for _, is_new in new_pieces)
         block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
         return RowsAppended(ticks), block
+
+    def _is_unpublished_drop(self, table_id: str, tick: int) -> bool:
+        return any(key == table_id and after < tick <= through for key, after, through in self.unpublished_drops)
 
     def _release_pieces(self, command: ReleasePieces) -> None:
         for piece_id in command.piece_ids:
