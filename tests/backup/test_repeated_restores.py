@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from draftmark.backup import cluster_state, export, restore, row_ages
-from draftmark.controller.clock import ClockRecord
+from draftmark.controller.clock import ClockRecord, TickJump
 from draftmark.coordinator.records import decode_record
 from draftmark.errors import DraftmarkError
 from draftmark.schema import TableOrigin, TableSchema
@@ -222,3 +222,24 @@ def test_a_copy_does_not_await_the_reconciliation_of_its_source():
     table = restore.TableBackup(TableSchema("events", (), "id", may_be_outdated=True), {}, {})
     (record,) = restore._plan_creation(table, 1, 1, 0, SimpleNamespace(tables={})).values()
     assert not decode_record(record, TableSchema).may_be_outdated
+
+
+@pytest.mark.parametrize("is_same_cluster", [False, True])
+def test_restored_rows_keep_their_age_through_a_jump_and_half_speed_ticks(is_same_cluster):
+    """One tick a second. The clock is 30 days ahead from second 20, and is corrected at second 30."""
+    ticks = [10**15 + 10**6 * min(index, 15 + index / 2) + (index >= 20) * 2592 * 10**9 for index in range(71)]
+    ticks, retention_us = list(map(int, ticks)), 64 * 10**6
+    jumps = (TickJump(ticks[20], 2592 * 10**9), TickJump(ticks[70], ticks[30] - ticks[70]))
+    schema, backup_jumps = (
+        TableSchema("events", (), "id", retention_us=retention_us),
+        row_ages.clip_jumps(jumps, ticks[60]),
+    )
+    target = ClockRecord(jumps=jumps if is_same_cluster else ())
+    now_tick, tick_offset = (ticks[70], 0) if is_same_cluster else (10**15 + 70 * 10**6, ticks[60] - 10**15 - 6 * 10**7)
+    steps = row_ages.split_by_age(row_ages.list_step_ticks(schema, ticks[60], backup_jumps), 0, ticks[60])
+    for index, tick in enumerate(ticks[:61]):
+        end_tick = next(end for start, end in steps if start < tick <= end)
+        source_jumps = row_ages.subtract_jumps(backup_jumps, target.jumps)
+        ingest_tick, age_us = row_ages.translate_ingest_tick(end_tick, source_jumps, tick_offset), (70 - index) * 10**6
+        assert target.compute_expiry_tick(now_tick, age_us + 10**6) < ingest_tick
+        assert ingest_tick <= target.compute_expiry_tick(now_tick, age_us - retention_us // 8)

@@ -113,8 +113,9 @@ def test_returning_shard_keeps_expired_rows_for_an_earlier_as_of(tmp_path, monke
     run_scenario(tmp_path, scenario)
 
 
+@pytest.mark.parametrize("is_retraining", [False, True])
 @pytest.mark.parametrize("does_shard_return_first", [False, True])
-def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, does_shard_return_first):
+def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, does_shard_return_first, is_retraining):
     async def scenario(cluster):
         async def insert_rows(lanes):
             rows = pa.table([pa.array(lanes).dictionary_encode(), [1.0] * len(lanes)], schema=schema.to_arrow())
@@ -150,6 +151,10 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
             await advance_clocks(cluster, monkeypatch, 24)
             await check_row_count(600 + visible_row_count, "partial")
             await insert_rows(lanes * 3)
+            await check_row_count(600 + 4 * visible_row_count, "partial")
+            if is_retraining:
+                await gateway.execute_statement(QueryRequest("ALTER TABLE events SET (group_columns = '')"), user)
+                await cluster.views.acquire_current_view(TIMEOUT_S)
             if does_shard_return_first:
                 cut_shard_ids.clear()
                 await check_row_count(3000, "complete")
@@ -158,9 +163,17 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
                 await check_row_count(3 * visible_row_count, "partial")
                 cut_shard_ids.clear()
             await check_row_count(1800, "complete")
+            may_retrain.set()
             await gateway.execute_statement(QueryRequest("OPTIMIZE TABLE events"), user)
             await check_row_count(1800, "complete")
 
+    async def build_model(context, node_id, request):
+        if not request.schema.group_columns:
+            await may_retrain.wait()
+        return await build_remote_model(context, node_id, request)
+
+    may_retrain, build_remote_model = asyncio.Event(), training.build_remote_model
+    monkeypatch.setattr(training, "build_remote_model", build_model)
     run_scenario(tmp_path, scenario)
 
 

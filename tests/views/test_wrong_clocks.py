@@ -5,10 +5,11 @@ import contextvars
 import random
 import time
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
-from draftmark.controller import election
+from draftmark.controller import election, publisher
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock
 from draftmark.coordinator.records import decode_record
 from tests import waiting
@@ -223,3 +224,24 @@ def test_rows_age_by_the_monotonic_clock_through_steps_of_the_only_wall_clock(mo
             # Each step of the wall clock may leave the tolerance of 2 s and one interval unrecorded.
             assert ticks[-step_count - 3 - step_count // 150] <= expiry_tick <= ticks[-step_count]
     assert len(clock.record.jumps) < 40
+
+
+def test_window_spans_an_eighth_of_the_retention_while_ticks_advance_at_half_speed(tmp_path, monkeypatch):
+    async def run():
+        cluster = ClusterWithClocks(tmp_path, monkeypatch, 1)
+        cluster.offsets_us["node-0"] = 400 * DAY_US
+        async with cluster:
+            schema = await cluster.create_expiring_rows(8 * DAY_US)
+            cluster.offsets_us["node-0"] = 0
+            advance_all_clocks(monkeypatch, 3 * DAY_US // 2)
+            monotonic = time.monotonic
+            with monkeypatch.context() as patch:
+                patch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda: monotonic() + 1.5 * DAY_US / 1e6))
+                await cluster.acquire_later_view()
+                await cluster.insert_rows(schema, 100)
+                await cluster.views.optimize_table(schema, TIMEOUT_S)
+                models = (await cluster.read_manifest()).tables[schema.table_id].models
+            assert 0.7 < (models[-1].rows.end.tick - models[0].rows.start.tick) / DAY_US < 0.8
+            assert [model.rows.row_count for model in models] == [100, 100]
+
+    asyncio.run(run())

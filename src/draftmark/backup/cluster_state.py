@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 
+from draftmark.backup.row_ages import clip_jumps
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, TickJump
 from draftmark.controller.deletions import read_deletion_record
 from draftmark.controller.health import fetch_manifest
@@ -45,6 +46,7 @@ class ClusterState:
     restoring_names: list[str]  # Of the tables that are omitted, because a restore has not finished them.
     users: list[UserRecord]
     streams: dict[str, dict[str, StreamPosition]]  # By table id and name.
+    tick_jumps: tuple[TickJump, ...]  # Through `tick`.
 
     @property
     def tick(self) -> int:
@@ -143,7 +145,8 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     for key, entry in stream_entries.items():
         _, table_id, name = key.split("/")
         streams.setdefault(table_id, {})[name] = decode_record(entry.value, StreamPosition)
-    return ClusterState(period, manifest, schemas, restoring_names, users, streams)
+    jumps = clip_jumps(await read_tick_jumps(context), view.tick)
+    return ClusterState(period, manifest, schemas, restoring_names, users, streams, jumps)
 
 
 def select_tables(tables: Mapping[str, TableSchema], manifest: Manifest, finished_ids: set[str]) -> list[TableSchema]:

@@ -11,7 +11,6 @@ from draftmark.backup.cluster_state import (
     capture_state,
     hold_purges,
     read_issued_tick,
-    read_tick_jumps,
     wait_for_view,
 )
 from draftmark.backup.commit import check_newest_index, check_same_cluster, commit_backup
@@ -25,7 +24,7 @@ from draftmark.backup.index import (
     read_index,
 )
 from draftmark.backup.retries import ReportProgress, retry_step
-from draftmark.backup.row_ages import split_by_age
+from draftmark.backup.row_ages import list_step_ticks, split_by_age
 from draftmark.backup.unfinished_batches import list_unfinished_batches
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.coordinator.context import ProcessContext
@@ -107,8 +106,7 @@ class BackupWriter:
         self._drain_time_s = _MIN_DRAIN_TIME_S
         tables = await self._export_tables(state, _list_exports(names, previous), unfinished_batches)
         watermark, self.restoring_names = format_watermark(state.tick), state.restoring_names
-        jumps = tuple(jump for jump in await read_tick_jumps(self._context) if jump.end_tick <= state.tick)
-        index = BackupIndex(FORMAT_VERSION, watermark, tables, state.users, batch_files, jumps)
+        index = BackupIndex(FORMAT_VERSION, watermark, tables, state.users, batch_files, state.tick_jumps)
         if previous:
             await self._check_unfinished_restores(previous, index)
         return index
@@ -235,6 +233,9 @@ class _FilePlanner:
         }
         self._shard_client = shard_client
         self._state = state
+        self._step_ticks = {
+            key: list_step_ticks(each, state.tick, state.tick_jumps) for key, each in self.schemas.items()
+        }
         self._digests = {table_id: list_column_digests(schema) for table_id, schema in self.schemas.items()}
         self._labels = {key: re.sub(r"\W", "_", schema.name, flags=re.ASCII) for key, schema in self.schemas.items()}
         self._candidates: defaultdict[int, list[_Export]] = defaultdict(list)
@@ -249,7 +250,7 @@ class _FilePlanner:
             rows.column_digest in self._digests.get(rows.table_id, ())
             and rows.generation == state.manifest.shard_generations.get(rows.shard_id, 0)
             and state.get_table_view(rows.table_id).retained_tick <= rows.after_tick < rows.through_tick <= state.tick
-            and len(split_by_age(self.schemas[rows.table_id], state.tick, rows.after_tick, rows.through_tick)) == 1
+            and len(split_by_age(self._step_ticks[rows.table_id], rows.after_tick, rows.through_tick)) == 1
         )
 
     async def list_current_exports(self, shard_id: int) -> list[_Export]:
@@ -266,7 +267,7 @@ class _FilePlanner:
             gaps.append((rows.table_id, covered_ticks[rows.table_id], rows.after_tick))
             covered_ticks[rows.table_id] = rows.through_tick
         gaps += [(table_id, tick, self._state.tick) for table_id, tick in covered_ticks.items()]
-        gaps = [(key, *step) for key, *gap in gaps for step in split_by_age(self.schemas[key], self.tick, *gap)]
+        gaps = [(key, *step) for key, *gap in gaps for step in split_by_age(self._step_ticks[key], *gap)]
         request = SplitRowsRequest(shard_id, gaps, {key: schema.raw_row_bytes for key, schema in self.schemas.items()})
         ranges = await self._shard_client.call_replica(shard_id, SPLIT_ROWS, request, _CALL_TIMEOUT_S)
         generation = self._state.manifest.shard_generations.get(shard_id, 0)

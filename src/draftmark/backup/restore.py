@@ -13,7 +13,7 @@ from draftmark.backup.batch_records import import_batch_records
 from draftmark.backup.cluster_state import read_complete_view, read_issued_tick, read_tick_jumps, wait_for_view
 from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, find_newest_index, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
-from draftmark.backup.row_ages import get_ingest_tick, group_by_age, translate_ingest_tick
+from draftmark.backup.row_ages import get_ingest_tick, group_by_age, subtract_jumps, translate_ingest_tick
 from draftmark.backup.row_loader import RowLoader
 from draftmark.backup.unfinished_batches import reopen_batches
 from draftmark.coordinator.context import ProcessContext
@@ -54,7 +54,7 @@ class BackupRestorer:
         self._location = location
         self._index = index
         self._tick = index.tick
-        self._source_jumps = set(index.tick_jumps)  # Without those that this cluster has.
+        self._source_jumps = list(index.tick_jumps)  # Without those that this cluster has.
         context.require_copies()
         self._catalog = Catalog(context.coordinator, secrets.token_hex(16))
         self._mask_change = secrets.randbits(52)  # JSON clients read it as a double.
@@ -64,7 +64,8 @@ class BackupRestorer:
         finished = await retry_step(self._check_preconditions)
         # The ticks in batch records and `truncated_tick` must precede those of all new rows.
         tick_offset = max(0, self._tick - await retry_step(self._wait_for_next_tick))
-        self._source_jumps.difference_update(await retry_step(partial(read_tick_jumps, self._context)))
+        target_jumps = await retry_step(partial(read_tick_jumps, self._context))
+        self._source_jumps = subtract_jumps(self._source_jumps, target_jumps)
         pending, copies = [], []
         for table in self._index.tables:
             if (schema := finished.get(table.schema.name)) is None:
@@ -125,7 +126,8 @@ class BackupRestorer:
     async def _load_rows(self, pending: list[tuple[TableBackup, TableSchema]], report_progress: ReportProgress) -> None:
         row_count = sum(sum(table.files.values()) for table, _ in pending)
         loader = RowLoader(self._context, self._location, row_count, report_progress)
-        for groups in zip_longest(*(group_by_age(table.schema, table.files) for table, _ in pending)):
+        jumps = self._index.tick_jumps
+        for groups in zip_longest(*(group_by_age(table.schema, table.files, jumps) for table, _ in pending)):
             steps = [(table, schema, names) for (table, schema), names in zip(pending, groups, strict=True) if names]
             ingest_ticks = {
                 (schema, name, table.files[name]): get_ingest_tick(table.schema, name)

@@ -42,6 +42,10 @@ class TickJump(NamedTuple):
     duration_us: int  # If negative, ticks advanced by this much at half speed, and so omit as much elapsed time.
     aged_tick: int = 0  # For rows that are stamped up to it, the jump is confirmed as elapsed time.
 
+    def measure_half_speed_us(self, start_tick: int, end_tick: int) -> int:
+        """Return by how much ticks advanced at half speed within both this jump and the range."""
+        return max(0, min(end_tick, self.end_tick) - max(start_tick, self.end_tick + self.duration_us))
+
 
 class TickGap(NamedTuple):
     """An outage. Rows that are stamped after `start_tick` may have arrived as late as `end_tick`."""
@@ -76,6 +80,11 @@ class ClockRecord(msgspec.Struct, frozen=True):
             index = min(range(_MAX_GAP_COUNT), key=lambda index: gaps[index + 1].end_tick - gaps[index].start_tick)
             gaps[index : index + 2] = [TickGap(gaps[index].start_tick, gaps[index + 1].end_tick)]
         return msgspec.structs.replace(self, gaps=tuple(gaps))
+
+    def measure_span_us(self, start_tick: int, end_tick: int) -> int:
+        """Return an upper bound of the time between two ticks, which counts half-speed ticks twice."""
+        jumps = itertools.takewhile(lambda jump: jump.end_tick > start_tick, reversed(self.jumps))
+        return end_tick - start_tick + sum(jump.measure_half_speed_us(start_tick, end_tick) for jump in jumps)
 
     def compute_split_tick(self, tick: int, age_us: int) -> int:
         """Like `compute_expiry_tick`, but every row that is stamped up to the result has also arrived by then."""

@@ -26,13 +26,14 @@ class RowChange:
     max_span_us: float
     retained_tick: int = 0  # If positive, the change also drops the rows through it.
 
-    def is_outdated(self, table: TableView) -> bool:
+    def is_outdated(self, table: TableView, clock: ClockRecord) -> bool:
         """Return whether a job has since built a window that must be split, or the rows to drop have expired."""
         if self.retained_tick:
             return all(model.rows.end.tick != self.retained_tick for model in table.models)
         planned = [rows for rows, _ in self.replacements]
         return any(
-            rows.end.tick - rows.start.tick > self.max_span_us and len(_split_range(rows, self.split_ticks)) > 1
+            clock.measure_span_us(rows.start.tick, rows.end.tick) > self.max_span_us
+            and len(_split_range(rows, self.split_ticks)) > 1
             for rows in (model.rows for model in table.models if model.rows not in planned)
         )
 

@@ -3,6 +3,7 @@
 New group columns, a coarsening, a deletion and a shorter retention each make models obsolete. The view then gets a
 *successor*: a copy under the new definition, in which those models have no file. Both receive every delta and are
 trained separately. Gateways answer from the view until its successor is complete, and replaces it at one tick.
+A successor that would keep expired rows in the view after a shard's outage is discarded, and starts again.
 """
 
 import asyncio
@@ -19,7 +20,7 @@ from draftmark.controller.key_limit import choose_coarsening, compute_default_ke
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
-from draftmark.controller.view import Cut, Manifest, ModelRecord, TableView
+from draftmark.controller.view import Coarsening, Cut, Manifest, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.replication.client import ShardClient
@@ -67,6 +68,10 @@ class _Pipeline:
         self.trainer.cancel_table_jobs(table_id)
 
 
+def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None]:
+    return table.group_columns, table.coarsening
+
+
 class TableUpdater:
     """Holds nothing that a failover needs: successors are in the manifest, and planning a row change is idempotent."""
 
@@ -86,7 +91,7 @@ class TableUpdater:
         self._served, self._successors = (
             _Pipeline(
                 DeltaScheduler(context, suspects, expedite_tick),
-                Trainer(context, suspects, is_prefetched, expedite_tick),
+                Trainer(context, suspects, is_prefetched, expedite_tick, clock),
                 clock,
             )
             for _ in range(2)
@@ -153,21 +158,28 @@ class TableUpdater:
         successor_job: DeltaJob | None,
         cut: Cut,
     ) -> TableView:
-        if table.successor and table.successor.retained_tick > max(
-            table.retained_tick, self._served.compute_expiry_tick(schema, cut)
-        ):
-            # The retention has become longer again, and no answer has omitted these rows yet.
-            self._cancel_successor_jobs(schema.table_id)
-            table = replace(table, successor=None)
+        expiry_tick = self._served.compute_expiry_tick(schema, cut)
+        expired = table.drop_models(expiry_tick, cut)
+        # Only a successor can drop these rows, and it must not wait for the retraining of all others.
+        has_overdue_rows = not cut.lagging_ticks and expired.find_overdue_tick(expiry_tick) > 0
         # A returning shard counts its rows once for both versions, so their retained ticks must not pass it.
         successor = table.successor and self._successors.advance_view(
             schema, table.successor, successor_job, cut, cut.min_tick
         )
+        if successor and (
+            # The retention has become longer again, and no answer has omitted these rows yet.
+            successor.retained_tick > max(table.retained_tick, expiry_tick)
+            or (cut.lagging_ticks and successor.retained_tick < expired.retained_tick)
+            or (has_overdue_rows and _get_grouping(successor) != _get_grouping(table))
+        ):
+            self._cancel_successor_jobs(schema.table_id)
+            successor = None
         # Rows expire from the successor first, or they would return with it.
         max_expiry_tick = successor.retained_tick if successor else cut.tick
         table = self._served.advance_view(schema, replace(table, successor=None), served_job, cut, max_expiry_tick)
         newest = successor or table
-        revised = self._revise_group_columns(schema, self._apply_row_change(schema, newest, cut))
+        revised = self._apply_row_change(schema, newest, cut)
+        revised = revised if has_overdue_rows else self._revise_group_columns(schema, revised)
         if revised is not newest:
             self._cancel_successor_jobs(schema.table_id)
             successor = self._create_successor(table, revised)
@@ -183,7 +195,7 @@ class TableUpdater:
             return replace(table, retention_us=schema.retention_us)
         if task and task.done() and (change := self._row_changes.pop(schema.table_id).result()):
             is_early = change.retained_tick > max(self._served.compute_expiry_tick(schema, cut), 0)
-            return table if is_early or change.is_outdated(table) else change.apply_to(table)
+            return table if is_early or change.is_outdated(table, self._clock.record) else change.apply_to(table)
         return table
 
     def _revise_group_columns(self, schema: TableSchema, table: TableView) -> TableView:

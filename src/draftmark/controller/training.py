@@ -14,6 +14,7 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
+from draftmark.controller.clock import ClusterClock
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.key_limit import estimate_key_counts
 from draftmark.controller.model_budget import ModelBudget
@@ -106,7 +107,9 @@ class Trainer:
         suspects: SuspectNodes,
         is_prefetched: Callable[[str], bool],
         expedite_tick: Callable[[], None],
+        clock: ClusterClock,
     ) -> None:
+        self._clock = clock
         self._context = context
         self._is_prefetched = is_prefetched
         self._expedite_tick = expedite_tick
@@ -299,6 +302,7 @@ class Trainer:
             row_limits,
             self._host_count,
             restored_ticks=[tick for tick, _ in schema.ingest_ticks],
+            clock=self._clock.record,
         )
 
     def _awaits_first_level(self, job: TrainingJob) -> bool:

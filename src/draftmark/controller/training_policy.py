@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
+from draftmark.controller.clock import ClockRecord
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, join_ranges
 
 FIRST_LEVEL_INTERVAL_US = 10_000_000
@@ -134,6 +135,7 @@ class TrainingPolicy:
     host_count: int = 1
     running_jobs: Sequence[TrainingJob] = ()
     restored_ticks: Sequence[int] = ()  # They divide restored rows of different ages.
+    clock: ClockRecord = field(default_factory=ClockRecord)
 
     def plan_optimize(self, optimize_tick: int) -> list[TrainingJob]:
         """Return the jobs that remain until the published rows through `optimize_tick` are in settled windows."""
@@ -335,10 +337,12 @@ class TrainingPolicy:
         return [tuple(group) for group in groups]
 
     def _fits_retention(self, first: ModelRecord, last: ModelRecord) -> bool:
-        if self.retention_us and any(first.rows.end.tick <= tick < last.rows.end.tick for tick in self.restored_ticks):
+        if self.retention_us is None:
+            return True
+        if any(first.rows.end.tick <= tick < last.rows.end.tick for tick in self.restored_ticks):
             return False
-        span_us = last.rows.end.tick - first.rows.start.tick
-        return self.retention_us is None or span_us * WINDOWS_PER_RETENTION <= self.retention_us
+        span_us = self.clock.measure_span_us(first.rows.start.tick, last.rows.end.tick)
+        return span_us * WINDOWS_PER_RETENTION <= self.retention_us
 
 
 def _create_job(kind: JobKind, inputs: Run) -> TrainingJob:
