@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from functools import partial
 
 import pytest
 
@@ -154,16 +155,39 @@ async def test_node_opens_its_replicas_while_the_coordinator_refuses_writes(clus
     await asyncio.wait_for(cluster.start_nodes("c"), 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an activation outdates every replica of the other disk")
+@pytest.mark.parametrize("start_count", [1, 2])
 @with_cluster
-async def test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard(cluster):
+async def test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard(
+    cluster, start_count
+):
     await cluster.create_shard("abc")
     await cluster.write_rows()
     await cluster.verify_replicas()
     await cluster.stop_nodes(*"abc")
-    cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", cluster.directory / "unmounted"))
-    await wait_until(lambda: "c" in cluster.hosts)
-    await wait_until(cluster.hosts["c"]._activator.request_activation)  # As the primary of another shard would.
-    await cluster.stop_nodes("c")
+    for _ in range(start_count):
+        cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", cluster.directory / "unmounted"))
+        await wait_until(lambda: "c" in cluster.hosts)
+        await wait_until(lambda: cluster.hosts["c"]._activator.request_activation(1))  # As its primary would.
+        await cluster.stop_nodes("c")
     await cluster.start_nodes("c")
     assert cluster.hosts["c"]._replicas[0].state.is_intact
+    await cluster.start_nodes("a", "b")
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_directory_is_old_for_a_shard_that_another_one_activated_after_a_restart(cluster):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+    await cluster.stop_nodes(*"abc")
+    for shard_id in (1, 0):
+        cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", cluster.directory / "unmounted"))
+        await wait_until(lambda: "c" in cluster.hosts)
+        await wait_until(partial(cluster.hosts["c"]._activator.request_activation, shard_id))
+        await cluster.stop_nodes("c")
+    for _ in range(2):
+        await cluster.start_nodes("c")
+        assert not cluster.hosts["c"]._replicas[0].state.is_intact
+        await wait_until(lambda: cluster.hosts["c"]._activator.request_activation(1))
+        await cluster.stop_nodes("c")

@@ -140,6 +140,7 @@ async def write_node_record(
             config.zone,
             registration,
             activation=activation,
+            shard_activations=existing.shard_activations if existing else (),
         )
         try:
             if await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)}):

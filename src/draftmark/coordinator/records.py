@@ -63,6 +63,11 @@ class NodeRecord(msgspec.Struct, frozen=True):
     registration: Registration = NO_REGISTRATION  # See node/registration.py.
     is_probed: bool = False  # Set by a process with a replaced directory, and cleared by the registered one if it runs.
     activation: Registration = NO_REGISTRATION  # A directory with an earlier one may lack acknowledged entries.
+    # (shard id, the earlier activation that suffices for it), if no later directory has acknowledged its entries.
+    shard_activations: tuple[tuple[int, Registration], ...] = ()
+
+    def get_activation(self, shard_id: int) -> Registration:
+        return dict(self.shard_activations).get(shard_id, self.activation)
 
 
 class ShardRecord(msgspec.Struct, frozen=True):

@@ -123,15 +123,15 @@ class DataDirectory:
         """Refuse a directory of another node, cluster or format version. Write the cookie if it is absent."""
         expected = Identity(FORMAT_VERSION, cluster_id, node_id)
         if (actual := self.read_identity()) is None:
-            self.mark_outdated()
+            self.mark_replicas_damaged()
+            self.mark_unverified()
             write_file_atomically(self._identity_path, msgspec.json.encode(expected))
         elif actual != expected:
             raise DraftmarkError(
                 ErrorCode.INVALID_REQUEST, f"data_directory {self.path} belongs to {actual}, expected {expected}"
             )
 
-    def mark_outdated(self) -> None:
-        self.mark_replicas_damaged()
+    def mark_unverified(self) -> None:
         write_file_atomically(self.unverified_path, b"")
 
     def mark_verified(self) -> None:

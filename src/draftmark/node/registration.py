@@ -6,6 +6,7 @@ registrations that precede its epoch, and a process that registers later refuses
 
 Before a process acknowledges an entry, it writes a new activation to its directory and then to its record. So a
 directory with an earlier activation is known to be old, and its replicas count as damaged until they have caught up.
+The record keeps the earlier activation for each shard that has not needed the later directory.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from draftmark.coordinator.context import ProcessContext, write_node_record
 from draftmark.coordinator.records import NO_REGISTRATION, Registration, encode_record, get_node_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
+from draftmark.replication.override import list_sources
 from draftmark.storage.files import run_disk_io, write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -50,36 +52,51 @@ class RegistrationFence:
 
 
 class Activator:
-    """An old or empty directory is activated only on demand, so that a start without the disk does not outdate that."""
+    """An old or empty directory is activated on demand, shard by shard. So a start without the disk outdates only
+    the replicas for which it may have acknowledged entries."""
 
     def __init__(self, context: ProcessContext, directory: DataDirectory, is_active: bool) -> None:
         self._context = context
         self._directory = directory
         self._is_active = is_active
+        self._inactive_ids = set(dict(context.topology.nodes[context.process_name].shard_activations))
+        self._requested_ids: set[int] = set()
         self._is_requested = asyncio.Event()
 
-    def request_activation(self) -> bool:
-        """Return whether the replicas may acknowledge entries."""
+    def request_activation(self, shard_id: int) -> bool:
+        """Return whether the shard's replica may acknowledge entries."""
+        if self._is_active and shard_id not in self._inactive_ids:
+            return True
+        self._requested_ids.add(shard_id)
         self._is_requested.set()
-        return self._is_active
+        return False
 
     async def activate_on_request(self) -> None:
-        if not self._is_active:
-            await self._is_requested.wait()
-            registration = self._context.registration
-            await _write_activation(self._directory, registration)
-            await _update_record(self._context, self._context.process_name, registration, activation=registration)
-            self._is_active = True
+        context, topology, node_id = self._context, self._context.topology, self._context.process_name
+        while await self._is_requested.wait() and (node := topology.nodes.get(node_id)):
+            self._is_requested.clear()
+            changes: dict[str, Any] = {}
+            if not self._is_active:
+                await _write_activation(self._directory, context.registration)
+                changes["activation"], self._inactive_ids = context.registration, set(topology.epochs)
+            voted_ids = {key for key, epoch in topology.epochs.items() if node_id in list_sources(epoch)}
+            inactive_ids = (self._inactive_ids & voted_ids) - self._requested_ids
+            changes["shard_activations"] = tuple((key, node.get_activation(key)) for key in sorted(inactive_ids))
+            await _update_record(context, node_id, context.registration, **changes)
+            self._is_active, self._inactive_ids = True, inactive_ids
 
 
 def is_directory_current(context: ProcessContext, directory: DataDirectory) -> bool:
     """Return False if this node may have acknowledged entries from another directory, or a later state of this one."""
-    try:
-        activation = msgspec.json.decode((directory.path / _ACTIVATION_NAME).read_bytes(), type=Registration)
-    except (FileNotFoundError, ValueError):
-        activation = NO_REGISTRATION
     node = context.topology.nodes.get(context.process_name)
-    return node is None or activation >= node.activation
+    return node is None or _read_activation(directory) >= node.activation
+
+
+def _read_activation(directory: DataDirectory) -> Registration:
+    try:
+        return msgspec.json.decode((directory.path / _ACTIVATION_NAME).read_bytes(), type=Registration)
+    except (FileNotFoundError, ValueError):
+        return NO_REGISTRATION
 
 
 async def _write_activation(directory: DataDirectory, activation: Registration) -> None:
@@ -103,9 +120,14 @@ async def register_directory(
     if is_current := is_directory_current(context, directory) and not (is_empty and existing):
         await _write_activation(directory, activation := (rebuild_count, context.topology.revision + 1))
     else:
-        logger.warning("data_directory %s is empty or old, so its replicas must catch up", directory.path)
-        await run_disk_io(directory.mark_outdated)
+        await run_disk_io(directory.mark_unverified)
     await write_node_record(context, rebuild_count, activation)
+    if not is_current:  # No earlier process can activate a shard any more.
+        node, stored = context.topology.nodes[context.process_name], _read_activation(directory)
+        shard_ids = [key for key in directory.list_shard_ids() if stored < node.get_activation(key)]
+        logger.warning("data_directory %s is empty or old; it is outdated for shards %s", directory.path, shard_ids)
+        for shard_id in shard_ids:
+            await run_disk_io(directory.get_replica_directory(shard_id).mark_damaged)
     await run_disk_io(write_file_atomically, path, encode_record(context.registration))
     return Activator(context, directory, is_current)
 

@@ -94,7 +94,7 @@ class ReplicaHost:
         After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
         """
         hosted = self._get_replica(shard_id)
-        if hosted.replica.primary is not None and not self._activator.request_activation():
+        if hosted.replica.primary is not None and not self._activator.request_activation(shard_id):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{self._node_id} is activating its data directory")
         if (store := self.stores[shard_id]).closed_tick < hosted.state.record.recovered_tick:
             async with self._catch_up_locks[shard_id]:
@@ -165,7 +165,9 @@ class ReplicaHost:
         registration = envelope.sender_registration
         if self._node.fence.observe_registration(envelope.sender, registration) > registration:
             return Empty()
-        if not isinstance(envelope.message, Poll | PollReply) and not self._activator.request_activation():
+        if not isinstance(envelope.message, Poll | PollReply) and not self._activator.request_activation(
+            envelope.shard_id
+        ):
             return Empty()
         hosted = self._replicas.get(envelope.shard_id)
         if hosted is not None and envelope.generation == hosted.state.record.generation:
