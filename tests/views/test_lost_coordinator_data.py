@@ -266,6 +266,37 @@ def test_restarted_survivor_serves_once_its_shards_are_recovered(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
+NO_REMEDY = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the coordinator could be an old snapshot")
+
+
+@pytest.mark.parametrize("remedy", ["start", "replace", "drain", pytest.param("none", marks=NO_REMEDY)])
+def test_cluster_that_restarts_without_two_of_four_nodes_answers_after_a_remedy(tmp_path, remedy):
+    async def scenario(cluster):
+        async def lists_missing_nodes():
+            return await context.copies._list_missing_holders() == absent_ids
+
+        schema, absent_ids = await cluster.create_table(), ["node-2", "node-3"]
+        tick = (await cluster.acquire_view(await cluster.insert_rows(schema, 100))).tick
+        await waiting.wait_until(lambda: not any(tmp_path.glob("*/unverified")))
+        await cluster.stop_nodes(*cluster.node_ids)
+        cluster.start_node("node-0")
+        cluster.start_node("node-1")
+        async with open_context(ADMIN_CONFIG, cluster.coordinator) as context:
+            await wait_until(lists_missing_nodes)
+            if remedy == "drain":
+                await admin.set_draining(context, "node-2", True)
+            elif remedy != "none":
+                if remedy == "replace":
+                    shutil.rmtree(tmp_path / "node-2")
+                    cluster.start_node("node-3")
+                cluster.start_node("node-2")
+            await asyncio.wait_for(context.copies.wait_for_acceptance(), 2 if remedy == "none" else TIMEOUT_S)
+        if remedy == "replace":
+            assert count_modelled_rows(await cluster.acquire_view(tick + 1), schema) == 100
+
+    run_scenario(tmp_path, scenario, node_count=4)
+
+
 @pytest.mark.parametrize("has_empty_node", [False, True])
 def test_coordinator_without_its_last_write_is_not_accepted_while_the_holders_are_down(tmp_path, has_empty_node):
     async def scenario(cluster):

@@ -1,7 +1,10 @@
 """When the status says that any one node may stop."""
 
-from draftmark.cluster import admin
+import asyncio
+
+from draftmark.cluster import admin, status
 from draftmark.cluster.status import collect_status
+from draftmark.controller.publisher import Publisher
 from draftmark.coordinator.context import open_context
 from draftmark.replication.client import ShardClient
 from draftmark.storage.model_transfer import FileDistributor
@@ -29,5 +32,29 @@ def test_grown_cluster_is_unhealthy_until_its_model_files_have_been_copied(tmp_p
             await wait_until(are_rows_replicated)
             assert not await is_healthy()
         await wait_until(is_healthy)
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_cluster_is_unhealthy_while_its_watermark_stalls(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def has_problems(kinds):
+            report = await collect_status(ADMIN_CONFIG)
+            return [each.kind for each in report.problems] == kinds and report.is_healthy != bool(kinds)
+
+        async def publish_later(*arguments):
+            await may_publish.wait()
+            await publish_view(*arguments)
+
+        may_publish, publish_view = asyncio.Event(), Publisher._publish_view
+        monkeypatch.setattr(admin, "open_admin_context", lambda config: open_context(config, cluster.coordinator))
+        monkeypatch.setattr(status, "_MAX_WATERMARK_AGE_S", -1)  # As if this host's clock were wrong.
+        await wait_until(lambda: has_problems([]))
+        with monkeypatch.context() as patch:
+            patch.setattr(Publisher, "_publish_view", publish_later)
+            patch.setattr(status, "_PUBLICATION_TIMEOUT_S", 0.5)
+            await wait_until(lambda: has_problems(["stalled_watermark"]))
+        may_publish.set()
+        await wait_until(lambda: has_problems([]))
 
     run_scenario(tmp_path, scenario, node_count=1)

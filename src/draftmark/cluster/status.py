@@ -1,6 +1,7 @@
 """The health report of `draftmark cluster status`."""
 
 import asyncio
+import time
 from collections import Counter
 from typing import Any, Literal
 
@@ -11,15 +12,20 @@ import psutil
 from draftmark.cluster import admin
 from draftmark.cluster.directory import ClusterDirectory, read_cluster_file
 from draftmark.config import ProcessConfig
+from draftmark.controller.cadence import IDLE_INTERVAL_S
 from draftmark.controller.health import assess_training, list_under_replicated_shards, read_published_manifest
 from draftmark.controller.membership import is_move_in_progress
-from draftmark.controller.view import Manifest, TableView
+from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.replication.survey import Problem, describe_training, survey_nodes
+from draftmark.ticks import format_watermark
 
 _GATEWAY_TIMEOUT_S = 10.0
 _MANIFEST_TIMEOUT_S = 5.0
+_MAX_WATERMARK_AGE_S = 30.0
+_PUBLICATION_TIMEOUT_S = IDLE_INTERVAL_S + 2.0
+_POLL_INTERVAL_S = 0.1
 
 ProcessState = Literal["up", "degraded", "unreachable", "stopped"]
 
@@ -78,8 +84,11 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
     try:
         async with admin.open_admin_context(config) as context:
             topology = context.topology
-            survey, member_health, (manifest, view_problems) = await asyncio.gather(
-                survey_nodes(context), context.coordinator.check_members(), _inspect_view(context)
+            survey, member_health, (manifest, view_problems), stalls = await asyncio.gather(
+                survey_nodes(context),
+                context.coordinator.check_members(),
+                _inspect_view(context),
+                _detect_stall(context),
             )
     except DraftmarkError as error:
         return ClusterStatus(coordinator_error=error.message)
@@ -89,7 +98,7 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
     under_replicated = list_under_replicated_shards(survey, topology, manifest)
     problems = survey.list_problems(member_health)
     states = survey.get_node_states(problems)
-    problems += view_problems
+    problems += view_problems + stalls
     has_failures = under_replicated or controller not in states or _has_fault(problems)
     return ClusterStatus(
         is_healthy=bool(topology.shards) and not has_failures,
@@ -131,6 +140,21 @@ async def _inspect_view(context: ProcessContext) -> tuple[Manifest, list[Problem
         if cause:
             problems.append(describe_training(name, state, cause))
     return manifest, problems
+
+
+async def _detect_stall(context: ProcessContext) -> list[Problem]:
+    """This host's clock may be wrong, so a watermark that is far from it counts only if no other follows."""
+    if (entry := await context.coordinator.read_entry(VIEW_KEY)) is None:
+        return [Problem("stalled_watermark", "coordinator", "no watermark is published, so no query is answered")]
+    tick, deadline_s = decode_view(entry.value, ViewRecord).tick, time.monotonic() + _PUBLICATION_TIMEOUT_S
+    while (
+        abs(time.time() - tick / 1e6) > _MAX_WATERMARK_AGE_S and await context.coordinator.read_entry(VIEW_KEY) == entry
+    ):
+        if time.monotonic() > deadline_s:
+            message = f"the watermark has stopped at {format_watermark(tick)}; see the controller's log"
+            return [Problem("stalled_watermark", "coordinator", message)]
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    return []
 
 
 def _has_fault(problems: list[Problem]) -> bool:
