@@ -5,11 +5,10 @@ import contextvars
 import random
 import time
 from functools import partial
-from types import SimpleNamespace
 
 import pytest
 
-from draftmark.controller import election, publisher
+from draftmark.controller import election
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock
 from draftmark.coordinator.records import decode_record
 from tests import waiting
@@ -233,15 +232,24 @@ def test_window_spans_an_eighth_of_the_retention_while_ticks_advance_at_half_spe
         async with cluster:
             schema = await cluster.create_expiring_rows(8 * DAY_US)
             cluster.offsets_us["node-0"] = 0
+            await cluster.acquire_later_view()
             advance_all_clocks(monkeypatch, 3 * DAY_US // 2)
-            monotonic = time.monotonic
-            with monkeypatch.context() as patch:
-                patch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda: monotonic() + 1.5 * DAY_US / 1e6))
-                await cluster.acquire_later_view()
-                await cluster.insert_rows(schema, 100)
-                await cluster.views.optimize_table(schema, TIMEOUT_S)
-                models = (await cluster.read_manifest()).tables[schema.table_id].models
+            await cluster.acquire_later_view()
+            await cluster.insert_rows(schema, 100)
+            await cluster.views.optimize_table(schema, TIMEOUT_S)
+            models = (await cluster.read_manifest()).tables[schema.table_id].models
             assert 0.7 < (models[-1].rows.end.tick - models[0].rows.start.tick) / DAY_US < 0.8
             assert [model.rows.row_count for model in models] == [100, 100]
 
     asyncio.run(run())
+
+
+def test_time_without_a_controller_ages_rows_while_ticks_advance_at_half_speed(monkeypatch):
+    clock, row_tick = ClusterClock(None, None), time.time_ns() // 1000 + 400 * DAY_US
+    monkeypatch.setattr(clock, "_list_host_times", lambda _, wall_us: [wall_us])
+    tick, clock.record = clock.plan_tick(row_tick, 0)
+    for _ in range(12):
+        advance_all_clocks(monkeypatch, DAY_US)
+        tick, clock.record = clock.plan_tick(tick, 0)  # The first tick of a term.
+    assert clock.record.compute_expiry_tick(tick, 13 * DAY_US) < row_tick
+    assert clock.record.compute_expiry_tick(tick, 12 * DAY_US - 1_000_000) >= row_tick

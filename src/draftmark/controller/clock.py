@@ -135,6 +135,9 @@ class ClusterClock:
         has_offset = record.boot_id == _BOOT_ID
         expected_tick = monotonic_us + record.offset_us if has_offset else previous_tick + elapsed_us
         expected_tick = expected_tick if previous_tick else wall_us
+        if record.jumps and record.jumps[-1].end_tick == previous_tick and record.jumps[-1].duration_us < 0:
+            # `elapsed_us` omits the time before this term. The offset is exact after a half-speed tick.
+            elapsed_us = max(elapsed_us, expected_tick - previous_tick)
         host_times_us = self._list_host_times(monotonic_us, wall_us)
         time_us = median_low(host_times_us) if host_times_us else expected_tick
         if host_times_us and previous_tick:
@@ -146,7 +149,7 @@ class ClusterClock:
         jump_us = tick - expected_tick
         if tick > time_us + _TOLERANCE_US and jump_us <= _TOLERANCE_US:
             record = record.add_jump(TickJump(tick, previous_tick - tick))
-        if abs(jump_us) <= _TOLERANCE_US and (has_offset or not host_times_us):
+        elif abs(jump_us) <= _TOLERANCE_US and (has_offset or not host_times_us):
             return tick, record
         # No monotonic clock spans a reboot or a change of host, so that time counts only between confirmed ticks.
         # The unconfirmed ticks between them may have been behind by all of it.
