@@ -5,8 +5,12 @@ import shutil
 import pytest
 
 from draftmark.errors import DraftmarkError
+from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.node.hosted_replica import HostedReplica
+from draftmark.replication.client import ShardClient
 from draftmark.replication.override import LostTicks, force_recovery, record_lost_ticks
+from draftmark.storage.commands import CloseTick, ImportRecords, decode_entry, encode_entry
+from tests import waiting
 from tests.backup.harness import Operator, run_operator
 from tests.views.harness import run_scenario, wait_until
 from tests.views.test_recovered_shards import build_rows, lose_changes, wait_for_complete_view, write_keyed_batch
@@ -92,6 +96,42 @@ def test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_
                 await write_keyed_batch(cluster, schema, key)
 
     run_scenario(tmp_path, scenario)
+
+
+LOST_KEY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only five shards have the key")
+
+
+@pytest.mark.parametrize("is_backup_large", [False, pytest.param(True, marks=LOST_KEY)])
+def test_restored_key_is_found_after_five_of_six_shards_have_lost_it(tmp_path, monkeypatch, is_backup_large):
+    """Shards 0 to 4 lack the restored records, and count as recovered. Of 80 keys, some have each home."""
+
+    async def call_primary(client, shard_id, method, request, timeout_s):
+        if (
+            method is WRITE
+            and shard_id < 5
+            and any(isinstance(each, ImportRecords) for each in decode_entry(request.entry))
+        ):
+            request = WriteRequest(shard_id, memoryview(encode_entry([CloseTick(0, is_recovery=True)])))
+        return await call(client, shard_id, method, request, timeout_s)
+
+    async def scenario(cluster):
+        await waiting.wait_until(lambda: len(cluster.context.topology.shards) == 6)
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        for key in (keys := [f"permanent:{index}" for index in range(80)]):
+            await write_keyed_batch(cluster, schema, key)
+        monkeypatch.setattr(ShardClient, "call_primary", call_primary)
+        async with open_sql_runner(cluster) as run_sql:
+            schema = await replace_table_from_backup(Operator(cluster, run_sql))
+        maps = cluster._writer._get_routing_maps(schema)
+        await cluster._writer.find_used_keys(schema, keys)
+        keys = [key for key in keys if cluster._writer._locate_home(schema, key, maps)[1] < 5]
+        await assert_refusals(cluster, schema, keys)
+
+    call = ShardClient.call_primary
+    if is_backup_large:
+        monkeypatch.setattr("draftmark.ingest.key_copies._MAX_COPIED_BYTES", 1)
+    run_scenario(tmp_path, scenario, node_count=6)
 
 
 def test_only_batches_in_the_ticks_of_a_lost_segment_are_refused(tmp_path, monkeypatch):

@@ -163,6 +163,17 @@ def test_keys_of_pieces_outlast_their_release_and_a_restart(tmp_path, monkeypatc
     assert find_keys(b"other") == [None, tick]
 
 
+def test_shard_keeps_only_the_last_key_of_a_stream_after_the_others_expire(tmp_path, monkeypatch):
+    monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", MAX_AGE_STEP_US)
+    store, keys = ShardStore(tmp_path, 0, START_TICK), [b"1" * 16, b"2" * 16]
+    pieces = [Piece(key, START_TICK, 0, True, key, False, b"stream") for key in keys]
+    apply_command(store, AppendRows(SCHEMA, pieces, []))
+    close_tick(store, MAX_AGE_STEP_US)
+    asyncio.run(store.checkpoint())
+    store = ShardStore(tmp_path, 0, START_TICK)
+    assert [apply_command(store, FindStoredKey(key, b"other")).ticks[0] for key in keys] == [None, START_TICK + 1]
+
+
 def test_permanent_records_outlive_the_expiring_ones_of_their_archives(tmp_path, monkeypatch):
     monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", MAX_AGE_STEP_US)
     store = ShardStore(tmp_path, 0, START_TICK)

@@ -10,15 +10,18 @@ import pyarrow as pa
 import pytest
 
 from draftmark.controller import deletions
+from draftmark.coordinator.base import INCARNATION_KEY, Entry
+from draftmark.coordinator.incarnations import commit_upgrade
 from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import UNCOPIED_KEYS_KEY
 from draftmark.coordinator.table_records import DELETIONS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest import writer
+from draftmark.ingest import splitting, writer
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
 from draftmark.storage import shard_state
-from draftmark.storage.commands import PurgeRows, encode_entry
+from draftmark.storage.commands import Piece, PurgeRows, encode_entry
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import count_exactly, open_sql_runner
 
@@ -177,7 +180,6 @@ def test_unfinished_stream_batch_whose_record_is_lost_is_not_acknowledged(tmp_pa
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shards keep the key of a stream's batch for 25 hours")
 def test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice(tmp_path, monkeypatch):
     async def scenario(cluster):
         schema = await create_table_with_home(cluster, monkeypatch, 0)
@@ -197,4 +199,55 @@ def test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice(t
 
     find_key = shard_state.ShardState._find_stored_key
     monkeypatch.setattr(shard_state.ShardState, "_find_stored_key", find_key_after_retention)
+    run_scenario(tmp_path, scenario)
+
+
+async def write_batches_as_version_0_3(cluster, monkeypatch, schema, keys):
+    """Its pieces have no keys. The batches of keys that end with "open" stay unfinished."""
+
+    def interrupt_batch(*_):
+        raise InterruptedError
+
+    for key in keys:
+        with monkeypatch.context() as patch, contextlib.suppress(InterruptedError):
+            patch.setattr(splitting, "Piece", lambda *fields: Piece(*fields[:3]))
+            if key.endswith("open"):
+                patch.setattr(writer, "FinishBatch", interrupt_batch)
+            await write_keyed_batch(cluster, schema, key)
+
+
+NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost replicas ever had the key")
+
+
+@pytest.mark.parametrize(
+    ("is_record_lost", "is_upgraded_first"), [(False, True), (True, True), pytest.param(True, False, marks=NO_COPY)]
+)
+def test_retry_of_a_batch_of_version_0_3_stores_no_row_twice(tmp_path, monkeypatch, is_record_lost, is_upgraded_first):
+    async def scenario(cluster):
+        async def has_copied_keys():
+            return not await cluster.coordinator.read_entry(UNCOPIED_KEYS_KEY)
+
+        schema, keys = await create_table_with_home(cluster, monkeypatch, 0), ["key", "permanent:key"]
+        keys += ["open", "permanent:stream:open"]
+        if not is_record_lost:
+            await write_batches_as_version_0_3(cluster, monkeypatch, schema, keys[2:])
+        async with lose_changes(cluster, [0]):
+            await write_batches_as_version_0_3(cluster, monkeypatch, schema, keys if is_record_lost else keys[:2])
+            if is_upgraded_first:
+                incarnation = await cluster.coordinator.read_entry(INCARNATION_KEY)
+                await commit_upgrade(cluster.coordinator, Entry(incarnation.value[:-2], incarnation.revision))
+                await wait_until(has_copied_keys)
+        await wait_for_complete_view(cluster)
+        async with open_sql_runner(cluster) as run_sql:
+            row_count = await count_exactly(run_sql)
+            refused_keys = []
+            for key in [*keys, "new"]:
+                try:
+                    await write_keyed_batch(cluster, schema, key)
+                except DraftmarkError as error:
+                    assert error.code == ErrorCode.ALREADY_EXISTS and "recovery of shard-0" in error.message
+                    refused_keys.append(key)
+            final_row_count = await count_exactly(run_sql)
+        assert (refused_keys, final_row_count) == (keys if is_record_lost else keys[:2], row_count + 999)
+
     run_scenario(tmp_path, scenario)

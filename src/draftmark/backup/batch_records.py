@@ -10,20 +10,16 @@ import zstandard
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.ingest.key_copies import list_copy_offsets, send_records
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
 from draftmark.storage.batch_archive import RECORD_TYPE
-from draftmark.storage.commands import ImportRecords, encode_entry
 from draftmark.storage.shard_state import MIN_OWNER_TAG, compute_owner_tag
 from draftmark.tasks import gather_bounded
 
-_WRITE_TIMEOUT_S = 30.0
-_RECORDS_PER_ENTRY = 50_000
 _MAX_BUFFERED_RECORD_BYTES = 64 << 20
-_KEY_COPY_COUNT = 4  # Restored rows carry no keys, so this many other shards keep each one for an override of its home.
 
 
 async def import_batch_records(
@@ -54,13 +50,20 @@ async def import_batch_records(
                 for ticks in (records["first_tick"], records["last_tick"]):
                     np.maximum(ticks - tick_offset, 1, out=ticks, where=ticks > 0)
                 shard_count = len(home_shard_ids)
-                # Shards with adjacent ids tend to share nodes.
-                for offset in {index * shard_count // (_KEY_COPY_COUNT + 1) for index in range(_KEY_COPY_COUNT + 1)}:
-                    ids = np.roll(home_shard_ids, offset)[records["key"][:, 1] % shard_count]
-                    calls = (
-                        _send_records(shard_client, key, records[ids == key], offset > 0) for key in home_shard_ids
-                    )
-                    await gather_bounded(calls, 16)
+                offsets = list_copy_offsets(records.nbytes, shard_count)
+                calls = (
+                    _send_share(shard_client, home_shard_ids, index, offsets, records) for index in range(shard_count)
+                )
+                await gather_bounded(calls, 16)
+
+
+async def _send_share(
+    shard_client: ShardClient, shard_ids: tuple[int, ...], index: int, offsets: list[int], records: np.ndarray
+) -> None:
+    """Send `shard_ids[index]` the records whose home it is, and the keys of the homes at the other `offsets`."""
+    distances = ((records["key"][:, 1] % len(shard_ids)).astype(np.int64) - index) % len(shard_ids)
+    await send_records(shard_client, shard_ids[index], records[distances == 0], False)
+    await send_records(shard_client, shard_ids[index], records[np.isin(distances, offsets[1:])], True)
 
 
 def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.ndarray:
@@ -69,12 +72,6 @@ def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.nd
     permanent["expiry_age_us"] = new_tags[np.searchsorted(old_tags, permanent["expiry_age_us"])]
     selected = np.concatenate([permanent, records[records["expiry_age_us"] < MIN_OWNER_TAG]])
     return selected[np.argsort(selected["first_tick"], kind="stable")]  # A key's last imported record counts.
-
-
-async def _send_records(shard_client: ShardClient, shard_id: int, records: np.ndarray, is_keys_only: bool) -> None:
-    for start in range(0, len(records), _RECORDS_PER_ENTRY):
-        entry = encode_entry([ImportRecords(records[start : start + _RECORDS_PER_ENTRY].tobytes(), is_keys_only)])
-        await shard_client.call_primary(shard_id, WRITE, WriteRequest(shard_id, memoryview(entry)), _WRITE_TIMEOUT_S)
 
 
 def read_batch_records(location: BackupLocation, name: str) -> bytes:

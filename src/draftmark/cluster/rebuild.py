@@ -23,7 +23,7 @@ from draftmark.coordinator.base import (
 )
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.copies import REFRESH_INTERVAL_S, assign_failure_domains, compute_copy_count
-from draftmark.coordinator.incarnations import format_incarnation, parse_incarnation, plan_upgrade
+from draftmark.coordinator.incarnations import format_incarnation, needs_upgrade, parse_incarnation, plan_upgrade
 from draftmark.coordinator.inventory import (
     AWAITED_SHARDS_KEY,
     COPY_REVISIONS_PREFIX,
@@ -99,6 +99,8 @@ async def rebuild_coordinator(
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start the other nodes, or pass --accept-data-loss")
         _mark_tables_outdated(plan.values)
     upgrade = plan_upgrade(plan.values[INCARNATION_KEY], plan.values.get(records.SETTINGS_KEY))
+    if needs_upgrade(collector.copy[INCARNATION_KEY].value):
+        upgrade[records.UNCOPIED_KEYS_KEY] = encode_record(0)
     await _write_values(context.coordinator, plan.values | upgrade)
     return plan
 

@@ -65,6 +65,8 @@ async def commit_upgrade(coordinator: Coordinator, incarnation: Entry) -> None:
     settings = await coordinator.read_entry(records.SETTINGS_KEY) or Entry(b"", 0)
     view = await coordinator.read_entry(records.VIEW_KEY) or Entry(b"", 0)
     writes = plan_upgrade(incarnation.value, settings.value)
+    if incarnation.revision:
+        writes[records.UNCOPIED_KEYS_KEY] = records.encode_record(0)
     if view.value:  # Its first byte is its format version. An old node that wins an election then resigns at once.
         writes[records.VIEW_KEY] = b"\x02" + view.value[1:]
     await coordinator.commit_transaction(

@@ -34,6 +34,7 @@ VERSION_FENCE_KEY = USERS_PREFIX + ":format_version"
 CATALOG_VERSION_KEY = "catalog_version"  # See gateway/catalog.py.
 TICK_KEY = "tick"  # The last issued tick, an int; absent before the first.
 VIEW_KEY = "view"  # See controller/view.py.
+UNCOPIED_KEYS_KEY = "uncopied_keys"  # The id of the next shard of node/key_migration.py, until that ends.
 AUDIT_BUDGET_KEY = "audit_budget"  # See gateway/audit_budget.py.
 # A rebuilt coordinator does not need the last value of these, so gateways do not wait for the nodes to copy them.
 VOLATILE_KEYS = frozenset({TICK_KEY, VIEW_KEY, AUDIT_BUDGET_KEY})

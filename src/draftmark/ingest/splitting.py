@@ -29,6 +29,7 @@ class Chunk:
     is_permanent: bool = False
     batch_key: bytes = b""
     is_key_permanent: bool = False
+    stream_key: bytes = b""
 
 
 def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tuple[AppendRows, list[int]]]:
@@ -48,6 +49,7 @@ def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tupl
                     chunk.is_permanent,
                     chunk.batch_key,
                     chunk.is_key_permanent,
+                    chunk.stream_key,
                 )
             )
             chunk_indices.setdefault(shard_id, []).append(index)

@@ -95,6 +95,12 @@ class _Batch:
     def is_stream(self) -> bool:
         return (self.idempotency_key or "").startswith(STREAM_KEY_PREFIX)
 
+    @property
+    def stream_key(self) -> bytes:
+        """Identifies the table and the stream: the batches' keys differ only in the offset after their last colon."""
+        name = f"{self.schema.table_id}/{(self.idempotency_key or '').rpartition(':')[0]}"
+        return hashlib.blake2b(name.encode(errors="surrogatepass"), digest_size=8).digest()
+
 
 class BatchWriter:
     def __init__(
@@ -471,6 +477,7 @@ class BatchWriter:
         routing, chunks = record.routing, []
         is_permanent = routing.has_permanent_pieces
         is_key_permanent = is_permanent and not batch.is_stream  # A stream retries only its last batch.
+        stream_key = batch.stream_key if batch.is_stream else b""
         router = None if batch.slots is None else await maps.load_router(routing.map_version)
         for index, row_range in enumerate(list_chunks(routing, batch.rows.num_rows)):
             rows = batch.rows.slice(row_range.start, len(row_range))
@@ -490,6 +497,7 @@ class BatchWriter:
                     is_permanent,
                     batch.batch_key,
                     is_key_permanent,
+                    stream_key,
                 )
             )
         return chunks

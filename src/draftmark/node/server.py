@@ -20,6 +20,7 @@ from draftmark.node.backup_service import open_backup_service
 from draftmark.node.coordinator_copy import open_copy_service, register_acceptance_service, store_node_records
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.joining import join_cluster, verify_coordinator
+from draftmark.node.key_migration import migrate_keys, register_key_migration
 from draftmark.node.model_service import open_model_service, serve_model_reads
 from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
@@ -69,6 +70,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
     ):
         register_write_service(context, host)
         register_scan_service(context, host)
+        register_key_migration(context, host)
         QueryLogStore().register_methods(context.rpc_server)
         context.silent_nodes.add_listener(distributor.suspects.add)
         handover = HandoverMonitor(context, lambda: host.is_disk_slow)
@@ -83,6 +85,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
                     context.copies.run_refreshes(),
                     handover.monitor_term(liveness),
                     reconcile_tables(context, term),
+                    migrate_keys(context, term),
                     prune_deletion_records(context),
                     run_membership(context, term, liveness),
                     Publisher(context, term, distributor, liveness).run(),

@@ -58,6 +58,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_permanent: bool = False  # Its record lasts until it is released or its table is dropped.
     batch_key: bytes = b""  # Empty if the batch has no idempotency key. See FindStoredKey.
     is_key_permanent: bool = False
+    stream_key: bytes = b""  # Of a stream's batch. Its `batch_key` lasts until the stream's next piece on the shard.
 
 
 class _TaggedStruct(msgspec.Struct, frozen=True, array_like=True, gc=False):

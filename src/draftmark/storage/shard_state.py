@@ -22,6 +22,7 @@ import msgspec
 import xxhash
 
 from draftmark.storage.commands import (
+    BATCH_ID_BYTES,
     AddTombstone,
     AppendRows,
     Applied,
@@ -36,6 +37,7 @@ from draftmark.storage.commands import (
     ListMapVersions,
     MapVersions,
     OpenBatch,
+    Piece,
     PurgeRows,
     ReleasePieces,
     Result,
@@ -50,10 +52,12 @@ PIECE_RETENTION_US = 26 * HOUR_US
 LEASE_US = 10_000_000
 MAX_AGE_STEP_US = 10_000_000
 MAX_OPEN_BATCH_COUNT = 100_000
+MAX_STREAM_COUNT = 65_536  # Past it, a shard forgets the last key of the stream that has been idle longest.
 MAX_TICK = 2**63 - 1
 MIN_OWNER_TAG = 2**62  # No shard reaches this age.
 ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
 LOST_TICK = -1  # In a backup, the last tick of a batch of which an override may have lost a part. It has no digest.
+_UNFINISHED_SUFFIX = b"\xff" * 4  # Follows the batch id in the copied key of an unfinished batch. No piece id has it.
 PACKED_RECORD = struct.Struct("<16s16sqqq")  # A batch key and its FinishedRecord.
 
 
@@ -139,6 +143,8 @@ class ShardState(msgspec.Struct):
     lost_segments: tuple[tuple[str, int, int], ...] = ()  # (table_id, first_tick, last_tick) of removed damaged files.
     deferred_drop_ticks: dict[str, int] = {}  # By table_id.
     unpublished_drops: tuple[tuple[str, int, int], ...] = ()  # (table_id, after_tick, through_tick); see DropRows.
+    # By `Piece.stream_key`, oldest first: the table_id, and the stream's last entry of `stored_keys`, without expiry.
+    stream_keys: dict[bytes, tuple[str, bytes, FinishedRecord]] = {}
 
     @property
     def open_tick(self) -> int:
@@ -191,6 +197,7 @@ class ShardState(msgspec.Struct):
         if command.through_tick is None:
             self.open_records = {key: each for key, each in self.open_records.items() if each.table_id != table_id}
             self.permanent_pieces = {key: each for key, each in self.permanent_pieces.items() if each[1] != table_id}
+            self.stream_keys = {key: each for key, each in self.stream_keys.items() if each[0] != table_id}
 
     def _import_records(self, command: ImportRecords) -> None:
         """A key has several records if it was used again after TRUNCATE; the latest one counts."""
@@ -199,6 +206,8 @@ class ShardState(msgspec.Struct):
             record = FinishedRecord(*fields)
             if record.expiry_age_us < MIN_OWNER_TAG:
                 record = record._replace(expiry_age_us=self.age_us + record.expiry_age_us)
+            if command.is_keys_only and record.last_tick == ABANDONED_TICK:
+                record = record._replace(digest=record.digest[:BATCH_ID_BYTES] + _UNFINISHED_SUFFIX)
             if command.is_keys_only:  # ABANDONED_TICK and LOST_TICK would count as truncated.
                 record = record._replace(last_tick=max(record.first_tick, record.last_tick))
             if record.first_tick >= records.get(key, record).first_tick:
@@ -254,10 +263,11 @@ class ShardState(msgspec.Struct):
 
     def _find_stored_key(self, command: FindStoredKey, find_archived_key: FindRecord) -> list[int | None]:
         record = self.stored_keys.get(command.batch_key) or find_archived_key(command.batch_key, self.age_us)
+        record = record or next((each for _, key, each in self.stream_keys.values() if key == command.batch_key), None)
         if record is None:
             return [None, None]
         piece_id = record.digest
-        if piece_id in self.stored_pieces or piece_id in self.permanent_pieces:
+        if piece_id in self.stored_pieces or piece_id in self.permanent_pieces or piece_id.endswith(_UNFINISHED_SUFFIX):
             return [None if piece_id.startswith(command.batch_id) else record.last_tick, None]
         return [record.last_tick, record.last_tick]
 
@@ -308,6 +318,8 @@ class ShardState(msgspec.Struct):
                 if piece.is_key_permanent:
                     expiry_age_us = compute_owner_tag(command.schema.table_id)
                 self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, self.open_tick, expiry_age_us)
+                if piece.stream_key:
+                    self._keep_stream_key(command.schema.table_id, piece)
             ticks.append(self.open_tick if is_new else tick)
             new_pieces.append((piece.row_count, is_new))
         row_count = sum(row_count for row_count, is_new in new_pieces if is_new)
@@ -316,6 +328,12 @@ class ShardState(msgspec.Struct):
         is_all_new = all(is_new for _, is_new in new_pieces)
         block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
         return RowsAppended(ticks), block
+
+    def _keep_stream_key(self, table_id: str, piece: Piece) -> None:
+        self.stream_keys.pop(piece.stream_key, None)
+        self.stream_keys[piece.stream_key] = (table_id, piece.batch_key, self.stored_keys[piece.batch_key])
+        if len(self.stream_keys) > MAX_STREAM_COUNT:
+            del self.stream_keys[next(iter(self.stream_keys))]
 
     def _is_unpublished_drop(self, table_id: str, tick: int) -> bool:
         return any(key == table_id and after < tick <= through for key, after, through in self.unpublished_drops)

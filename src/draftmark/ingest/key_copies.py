@@ -1,0 +1,34 @@
+"""Copies idempotency keys to other shards than their homes, so that a retry is refused if an override loses a record.
+
+A piece carries its own key. Restored rows do not, nor do those that version 0.3.0 or earlier stored.
+"""
+
+import numpy as np
+
+from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.replication.client import ShardClient
+from draftmark.storage.commands import ImportRecords, encode_entry
+
+_WRITE_TIMEOUT_S = 30.0
+_RECORDS_PER_ENTRY = 50_000
+_MIN_COPY_COUNT = 5  # The home included.
+_MAX_COPIED_BYTES = 320 << 20
+
+
+def list_copy_offsets(size_bytes: int, shard_count: int) -> list[int]:
+    """Return the distances from the home, 0 first, of the shards that get records of `size_bytes`: all if they fit."""
+    copy_count = min(shard_count, max(_MIN_COPY_COUNT, _MAX_COPIED_BYTES // max(size_bytes, 1)))
+    # Shards with adjacent ids tend to share nodes.
+    return [index * shard_count // copy_count for index in range(copy_count)]
+
+
+async def send_records(
+    shard_client: ShardClient,
+    shard_id: int,
+    records: np.ndarray,
+    is_keys_only: bool,
+    timeout_s: float = _WRITE_TIMEOUT_S,
+) -> None:
+    for start in range(0, len(records), _RECORDS_PER_ENTRY):
+        entry = encode_entry([ImportRecords(records[start : start + _RECORDS_PER_ENTRY].tobytes(), is_keys_only)])
+        await shard_client.call_primary(shard_id, WRITE, WriteRequest(shard_id, memoryview(entry)), timeout_s)
