@@ -74,9 +74,9 @@ class LocalCluster:
             if task.done():
                 task.result()
 
-    async def run_node(self, node_id: str, path: Path) -> None:
+    async def run_node(self, node_id: str, path: Path, port: int = 0) -> None:
         directory = DataDirectory(path)
-        config = NodeConfig(node_id=node_id, data_directory=path, **_COMMON_CONFIG)
+        config = NodeConfig(node_id=node_id, data_directory=path, port=port, **_COMMON_CONFIG)
         with directory.hold_lock():
             async with open_context(config, self.coordinator) as context, open_replica_host(context, directory) as host:
                 register_write_service(context, host)

@@ -143,16 +143,41 @@ async def test_node_stops_if_it_can_no_longer_answer_probes(cluster, monkeypatch
         await asyncio.wait_for(cluster.run_node("a", cluster.directory / "a"), 30)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each process must write its registration")
-@with_cluster
-async def test_node_opens_its_replicas_while_the_coordinator_refuses_writes(cluster, monkeypatch):
-    async def refuse_write(*_):
-        raise DraftmarkError(ErrorCode.UNAVAILABLE, "database space exceeded")
+async def restart_without_coordinator_space(cluster, monkeypatch, node_id, path):
+    """The node keeps its port."""
 
-    await cluster.create_shard("abc")
-    await cluster.stop_nodes("c")
+    async def refuse_write(*_):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "etcdserver: mvcc: database space exceeded")
+
+    port = int(cluster.context.topology.nodes[node_id].address.rpartition(":")[2])
+    await cluster.stop_nodes(node_id)
     monkeypatch.setattr(cluster.coordinator, "commit_transaction", refuse_write)
-    await asyncio.wait_for(cluster.start_nodes("c"), 5)
+    cluster.tasks[node_id] = asyncio.create_task(cluster.run_node(node_id, path, port))
+
+
+REBOOT = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the disk could be a clone on another machine")
+
+
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=REBOOT)])
+@with_cluster
+async def test_node_opens_its_replicas_while_the_coordinator_refuses_writes(cluster, monkeypatch, is_rebooted):
+    await cluster.create_shard("abc")
+    await wait_until(lambda: cluster.record.primary == "a")
+    if is_rebooted:
+        monkeypatch.setattr("draftmark.node.data_directory.BOOT_ID", "next")
+    await restart_without_coordinator_space(cluster, monkeypatch, "c", cluster.directory / "c")
+    await wait_until(lambda: "c" in cluster.hosts, 3 if is_rebooted else 60)
+    await cluster.stop_nodes("b")
+    await cluster.write_rows()
+
+
+@with_cluster
+async def test_copied_directory_opens_no_replica_while_the_coordinator_refuses_writes(cluster, monkeypatch, caplog):
+    await cluster.create_shard("abc")
+    await restart_without_coordinator_space(cluster, monkeypatch, "c", path := cluster.directory / "copy")
+    shutil.copytree(cluster.directory / "c", path)  # The node's task has not run yet.
+    await wait_until(lambda: caplog.text.count("retrying the registration") > 1 or "c" in cluster.hosts)
+    assert "c" not in cluster.hosts
 
 
 @pytest.mark.parametrize("start_count", [1, 2])

@@ -46,7 +46,7 @@ class ClusterWithClocks(InProcessCluster):
 
     async def reboot_nodes(self, monkeypatch, offset_us):
         await self.stop_nodes(*self.node_ids)
-        monkeypatch.setattr("draftmark.controller.clock._BOOT_ID", "next")
+        monkeypatch.setattr("draftmark.controller.clock.BOOT_ID", "next")
         for node_id in self.node_ids:
             self.offsets_us[node_id] = offset_us
             self.start_node(node_id)
@@ -80,7 +80,7 @@ def test_jump_of_the_only_clock_does_not_count_toward_retention(tmp_path, monkey
                 await cluster.stop_nodes("node-0")
                 cluster.start_node("node-0")
             if event == "reboot":
-                monkeypatch.setattr("draftmark.controller.clock._BOOT_ID", "next")
+                monkeypatch.setattr("draftmark.controller.clock.BOOT_ID", "next")
             cluster.offsets_us["node-0"] = 400 * DAY_US
             view = await cluster.acquire_later_view()
             assert view.tick > time.time_ns() // 1000 + 399 * DAY_US and count_modelled_rows(view, schema) == 100

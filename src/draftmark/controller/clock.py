@@ -34,7 +34,7 @@ _MAX_GAP_COUNT = 200
 _SAMPLE_NODE_COUNT = 6
 _SAMPLE_INTERVAL_S = 1.0
 _FIRST_SAMPLE_TIMEOUT_S = 0.1
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id").read_text().strip() if sys.platform == "linux" else uuid.uuid4().hex
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id").read_text().strip() if sys.platform == "linux" else uuid.uuid4().hex
 
 
 class TickJump(NamedTuple):
@@ -132,7 +132,7 @@ class ClusterClock:
     def plan_tick(self, previous_tick: int, elapsed_us: int) -> tuple[int, ClockRecord]:
         """Return the next tick and its record. At least `elapsed_us` have passed since `previous_tick` was issued."""
         record, monotonic_us, wall_us = self.record, _read_monotonic_us(), time.time_ns() // 1000
-        has_offset = record.boot_id == _BOOT_ID
+        has_offset = record.boot_id == BOOT_ID
         expected_tick = monotonic_us + record.offset_us if has_offset else previous_tick + elapsed_us
         expected_tick = expected_tick if previous_tick else wall_us
         if record.jumps and record.jumps[-1].end_tick == previous_tick and record.jumps[-1].duration_us < 0:
@@ -157,7 +157,7 @@ class ClusterClock:
         if jump_us > _TOLERANCE_US and aged_tick < previous_tick:
             logger.warning("ticks jump by %.0f s, which do not age the rows after tick %d", jump_us / 1e6, aged_tick)
             record = record.add_jump(TickJump(tick, jump_us, aged_tick))
-        return tick, msgspec.structs.replace(record, boot_id=_BOOT_ID, offset_us=tick - monotonic_us)
+        return tick, msgspec.structs.replace(record, boot_id=BOOT_ID, offset_us=tick - monotonic_us)
 
     def _list_host_times(self, monotonic_us: int, wall_us: int) -> list[int]:
         """Return the wall time of each sampled host; none if the cluster has other hosts or nodes, and none answers."""

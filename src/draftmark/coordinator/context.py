@@ -123,9 +123,15 @@ def _enable_detours(context: ProcessContext) -> None:
 
 
 async def write_node_record(
-    context: ProcessContext, rebuild_count: int = 0, activation: Registration = NO_REGISTRATION
+    context: ProcessContext,
+    rebuild_count: int = 0,
+    activation: Registration = NO_REGISTRATION,
+    inherited: Registration | None = None,
 ) -> None:
-    """Write this node's NodeRecord with a new registration, once per process. Retries while unavailable."""
+    """Write this node's NodeRecord with a new registration, once per process. Retries while unavailable.
+
+    While etcd has no space, an unchanged record's registration is kept if it is `inherited` from an ended process.
+    """
     config, topology = context.node_config, context.topology
     key = get_node_key(config.node_id)
     while context.registration == NO_REGISTRATION:
@@ -148,6 +154,11 @@ async def write_node_record(
         except DraftmarkError as error:
             if not error.retryable:
                 raise
+            is_inherited = existing and (existing.registration, existing.address) == (inherited, context.address)
+            if inherited and is_inherited and "database space exceeded" in error.message:
+                logger.warning("%s keeps its last registration: %s", config.node_id, error)
+                context.registration = inherited
+                return
             logger.warning("retrying the registration of %s: %s", config.node_id, error)
             await asyncio.sleep(0.5)
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 
+from draftmark.controller.clock import BOOT_ID
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.files import create_directory, sync_directory, write_file_atomically
 
@@ -112,6 +113,11 @@ class DataDirectory:
                     ErrorCode.ALREADY_EXISTS, f"data_directory {self.path} is in use by another process"
                 ) from None
             yield
+
+    def identify_lock(self) -> str:
+        """Two processes that get the same result while they hold the lock did not run at once. A copy has another."""
+        status = (self.path / "lock").stat()
+        return f"{BOOT_ID}/{status.st_dev}/{status.st_ino}"
 
     def read_identity(self) -> Identity | None:
         try:

@@ -3,6 +3,7 @@
 Each process registers before it opens its replicas, and its peers ignore every earlier registration of that node id.
 A primary learns of a replacement from its first message, and so before it has caught it up. A candidate has read all
 registrations that precede its epoch, and a process that registers later refuses earlier epochs by itself.
+A process that holds the very lock of the registered one has proof of its end, and so may inherit its registration.
 
 Before a process acknowledges an entry, it writes a new activation to its directory and then to its record. So a
 directory with an earlier activation is known to be old, and its replicas count as damaged until they have caught up.
@@ -121,7 +122,11 @@ async def register_directory(
         await _write_activation(directory, activation := (rebuild_count, context.topology.revision + 1))
     else:
         await run_disk_io(directory.mark_unverified)
-    await write_node_record(context, rebuild_count, activation)
+    lock_id, owner_path = directory.identify_lock(), directory.path / "owner.json"
+    inherited = existing.registration if existing and is_current else None
+    if not owner_path.exists() or owner_path.read_bytes() != encode_record((lock_id, inherited)):
+        inherited = None
+    await write_node_record(context, rebuild_count, activation, inherited)
     if not is_current:  # No earlier process can activate a shard any more.
         node, stored = context.topology.nodes[context.process_name], _read_activation(directory)
         shard_ids = [key for key in directory.list_shard_ids() if stored < node.get_activation(key)]
@@ -129,6 +134,7 @@ async def register_directory(
         for shard_id in shard_ids:
             await run_disk_io(directory.get_replica_directory(shard_id).mark_damaged)
     await run_disk_io(write_file_atomically, path, encode_record(context.registration))
+    await run_disk_io(write_file_atomically, owner_path, encode_record((lock_id, context.registration)))
     return Activator(context, directory, is_current)
 
 
