@@ -13,6 +13,10 @@ ago, it is refused.
 **Rejected.** Refusing every `as_of` from before an expiry would make fresh answers of a table with a short retention
 uncheckable.
 
+**The promise about errors holds.** It allows a refusal once retention has passed an `as_of`, and this one comes only a minute after retention has
+passed rows of that `as_of`. No later refusal is possible. Expired rows must be deleted within two minutes, and from then on no scan can give
+that watermark's rows. Any answer would break the promise that a watermark always names the same rows, which was this bug.
+
 **Cost.** About 20 bytes of manifest per recent expiry. An old `as_of` that used to answer with fewer rows is refused.
 Expiries from before the upgrade, or from before the loss of every copy of the manifest, are not known; for those, only
 `retained_since` shows the difference.

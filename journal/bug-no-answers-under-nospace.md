@@ -6,11 +6,13 @@
 
 **Fix.** A node accepts the coordinator and serves its model files before it registers. Neither needs a write.
 
-**Rejected.** Opening the replicas under the previous registration would let a cloned disk vote beside its original. It would gain
-little, since the alarm stops elections and ticks.
+A restarted process also keeps the previous registration if etcd refuses the write for lack of space, its address is the same, and it holds the
+very lock file that the registered process held: the same boot, device and inode. That proves the end of that process, so it may open its replicas.
 
-**Cost.** The replicas of a restarted node stay closed until the alarm is disarmed.
+**Cost.** One more file. After such a start, a snapshot of the disk from the previous run does not count as old.
 
-**Test.** `test_restarted_cluster_answers_while_the_coordinator_refuses_writes` in `tests/views/test_lost_coordinator_data.py`.
+**Test.** `test_restarted_cluster_answers_while_the_coordinator_refuses_writes` in `tests/views/test_lost_coordinator_data.py`, and the two tests
+of a coordinator that refuses writes in `tests/replication/test_replaced_node.py`.
 
-`test_node_opens_its_replicas_while_the_coordinator_refuses_writes` in `tests/replication/test_replaced_node.py` is expected to fail.
+**Open, and no fix exists.** After a reboot, the replicas stay closed until the alarm is disarmed. The node cannot be told from a clone of its disk on
+another machine, and without a write nothing keeps both from [voting](bug-replaced-machine-votes.md). That case is expected to fail.

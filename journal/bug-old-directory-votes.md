@@ -21,7 +21,10 @@ failure went unnoticed and now stops the node.
 The independent test of this fix killed every process of a real cluster ten times during a registration, and restarted it without one,
 two and all of its disks. It needed no override and lost no row.
 
-**Open.** Two of three nodes then started without their disks while the third kept running. Its one primary activated both empty
-directories. Once the disks were back, the other two shards needed `recover-shard`, which lost no row; 0.3.0 resumed by itself. A fix
-needs an activation per shard, and was not built.
-`test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard` is expected to fail.
+**A regression.** Two of three nodes then started without their disks while the third kept running. Its one primary activated both empty
+directories. Once the disks were back, the other two shards needed `recover-shard`; 0.3.0 resumed by itself.
+
+A directory is now activated shard by shard. The node's record keeps the earlier activation for each of its shards that the later
+directory has not taken part in, and the returning disk stays intact for those. The directory needs no list of its own, as an outdated replica's
+marker says so until it has caught up. This costs an empty or old directory one coordinator write per shard. The same case now needs no override
+on a cluster, and keeps all rows. `test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard` shows it.

@@ -31,4 +31,7 @@ The independent test of this fix rebuilt real clusters without one of three node
 **Open.** That test then let one of three nodes serve `partial` answers alone, and rebuilt from the other two, with clocks 10 minutes
 behind. No shard went back, but the overall watermark did, by 18 s. The two disks are the same however long the survivor served, so no
 rebuild can know its last tick. Only a frozen watermark would avoid that, against the promise that it advances while shards lag.
+A bound in place of a freeze does not help. If the survivor stops at a lead of H over the last copied tick, expiry stops too in every longer outage of
+two nodes, and each rebuild without a node must put the watermark up to H ahead. The gateways know the last watermark, but are not registered,
+and can be lost with the survivor. The fault needs clocks that are behind by more than the whole outage lasts.
 The case `checks_watermark` of `test_rebuild_without_the_only_node_that_was_reachable_moves_no_shard_back` is expected to fail.

@@ -20,3 +20,4 @@ a power loss of all three. An answer would have an older watermark, count delete
 names the awaited nodes and the ways to end the wait.
 
 **Test.** `test_restarted_survivor_serves_once_its_shards_are_recovered` in `tests/views/test_lost_coordinator_data.py`.
+`test_cluster_that_restarts_without_two_of_four_nodes_answers_after_a_remedy` covers the other ways to end the wait, and is expected to fail without one.

@@ -7,12 +7,16 @@
 
 **Cause.** A restore imported a batch's record only on its home shard. Restored rows do not carry [their keys](bug-retry-after-recovery.md).
 
-**Fix.** It also stores each key on four other shards, or on all if there are fewer.
+**Fix.** It also stores each key on the other shards: on all while that takes at most 320 MiB, which is 600,000 keys on 10 shards or 12,000 on 500,
+and otherwise on as many as fit, at least four. The first fix always took four, which five recovered shards could all lose.
 
-**Rejected.** A backup does not say which rows belong to a key, so only a copy on every shard is certain to outlast them. That is 500 times
-the records on 500 shards.
+**Rejected.** A backup does not say which rows belong to a key, so only a copy on every shard is certain to outlast them. Without a limit, that is 500 times
+the records on 500 shards: 14 TB for a year of 16 streams.
 
-**Cost.** A restore writes up to five times as many records, of 56 bytes each. Five shards that all miss the restore still lose a key.
+**Cost.** Up to 320 MiB of records, or five times the backup's.
 
-**Test.** `test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_restore` in
-`tests/backup/test_recovered_shards_in_backups.py`.
+**Test.** `test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_restore` and
+`test_restored_key_is_found_after_five_of_six_shards_have_lost_it` in `tests/backup/test_recovered_shards_in_backups.py`.
+
+**Open.** Past that limit, five or more shards that all miss the restore still lose a key, and
+[its retry looks new](bug-retry-after-recovery.md). One case of the second test is expected to fail.

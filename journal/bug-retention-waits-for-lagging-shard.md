@@ -16,13 +16,17 @@ tick never passed it, nor the model that held those rows after its return.
 - A gateway sends the last issued tick with its rows, and the shard closes it first. Without this, rows that reach a returning shard
   before the controller does get a stamp that has already expired: the test lost them.
 
+A table that was retraining still waited: both versions share the shard's row counts, and rows could be dropped from a window only
+after all other retraining. Such a successor is now discarded when it would delay an expiry, and starts again. That costs its work so far.
+A deletion in progress is not discarded after the return, or it could be postponed for a retention period; those rows leave when it ends.
+
 **Rejected.** A retained tick for each shard would need a new field in every answer.
 
 **Cost.** One small command in each log entry with rows, and one retrained window after an outage that spans the end of a
-window. A table with a successor still waits for the shard, because both versions share its row counts. Rows that 0.3.0
+window. Rows that 0.3.0
 stamped in the moment of a shard's return can expire early by the length of that outage.
 
-**Test.** `test_rows_from_around_a_shard_outage_expire_on_time` and `test_rows_of_other_shards_expire_while_one_lags` in
+**Test.** `test_rows_from_around_a_shard_outage_expire_on_time`, also during a retraining, and `test_rows_of_other_shards_expire_while_one_lags` in
 `tests/views/test_retention_limits.py`.
 
 An independent test on clusters with paused and killed nodes found no wrong answer in 1,114 scans.

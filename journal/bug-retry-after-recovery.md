@@ -30,6 +30,17 @@ that had no row on the shard.
 The independent test of this fix recovered two of four shards under load and resent 116 batches: 41 were refused, and no row was stored
 twice. It found gaps for [damaged segments](bug-lost-segment-acknowledged.md) and [restored keys](bug-restored-keys-lost.md).
 
-**Open.** No other shard has the keys of batches that 0.3.0 stored. That of a stream's batch expires after 25 hours; keeping it would add
-56 bytes per second, partition and shard without limit. `test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice` is
-expected to fail.
+Two more gaps were closed later:
+
+- A stream's key expired after 25 hours. Each shard now also keeps the last key of each stream, about 100 bytes in its manifest, for up to 65,536
+  streams. Keeping all would add 56 bytes per second, partition and shard without limit.
+- No other shard had the keys of batches that 0.3.0 stored. After the upgrade, the controller has each home shard
+  [copy them](bug-restored-keys-lost.md), once. The copy of an unfinished batch says so, or a stream would skip its missing rows.
+
+The tests are `test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice` and
+`test_retry_of_a_batch_of_version_0_3_stores_no_row_twice`. On a cluster that was upgraded from 0.3.0 and then recovered from an old disk snapshot, 80 of 84
+retries were refused, and no row was stored twice.
+
+**Open, and no fix exists.** If a record of 0.3.0 is lost before it was copied, no byte in the cluster depends on its key. A retry then
+cannot be told from a new batch with the same rows. Refusing both would refuse every new key of that home shard, for `permanent:` keys forever, and so stop
+`load` and `consume` on the table. One case of the second test is expected to fail.

@@ -1,0 +1,27 @@
+# A retry was acknowledged for rows that no answer ever had
+
+**Found by** the independent review of the fix for [lagging shards](bug-retention-waits-for-lagging-shard.md), and the independent test of the core.
+
+**Symptom.** Two of five nodes were paused for 70 s under a retention of 40 s. Seven of ten batches got their first 200 afterwards, and 44 of
+each one's 200 rows were in no answer.
+
+**Cause.** An entry that waits in a log or a socket commits after the outage with its old stamp. The returning shard hid those rows as
+expired, and answered the retry from the piece's record.
+
+**Fix.** The controller's drop names the last tick at which a view covered the shard. The shard then treats the records of unreleased pieces
+after that tick as absent, so the retry stores them again. A retry can reach the shard before that drop. So a gateway acknowledges
+a piece that is past half of its retention only if the view from before it was sent covers it.
+
+The test also showed `exact` being refused while the retained tick was past a lagging shard: its probe asked for a tick that the shard had
+never closed. It now asks for the shard's own watermark.
+
+**Rejected.** Storing every expired piece again would bring back rows that had been visible for their whole retention. Finishing the batch
+before its acknowledgement moves the bug to the delayed finish.
+
+**Cost.** One field in that command and one in the shard's manifest. Such a retry waits for the shard's return to be published. If a batch
+was acknowledged just before its home shard failed, and is sent again after such an outage, it gets a later watermark; no row is
+visible twice. Rows still age from the attempt that stored them, so an acknowledgement can have a watermark whose rows have
+been visible and have expired.
+
+**Test.** `test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard` in `tests/views/test_retention_limits.py`. On a cluster,
+all 200 rows of the ten batches were visible.
