@@ -9,10 +9,18 @@ import pytest
 
 from draftmark.cluster import admin
 from draftmark.column_types import ColumnType
-from draftmark.controller import delta_jobs, file_audit, job_retries, model_messages, publisher, training_policy
+from draftmark.controller import (
+    delta_jobs,
+    file_audit,
+    job_retries,
+    key_limit,
+    model_messages,
+    publisher,
+    training_policy,
+)
 from draftmark.controller.host_memory import HostMemory
 from draftmark.controller.key_limit import choose_coarsening, estimate_key_counts, sketch_keys
-from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import Coarsening, Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.served_view import TableModels
 from draftmark.model.batches import Batch
@@ -22,7 +30,7 @@ from draftmark.node import model_builder
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
-from draftmark.storage.model_files import ModelFileStore
+from draftmark.storage.model_files import FileReference, ModelFileStore
 from tests.views.harness import (
     TIMEOUT_S,
     count_modelled_rows,
@@ -251,6 +259,44 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
         assert sum(estimates.measures[0].estimate.to_pylist()) == 20_002
 
     run_scenario(tmp_path, scenario)
+
+
+def test_table_with_the_most_keys_is_coarsened_while_all_tables_exceed_the_model_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr(key_limit, "_MIN_TOTAL_KEY_LIMIT", 0)
+
+    async def scenario(cluster):
+        await admin.update_settings(cluster.context, {"model_budget_bytes": 4_000_000})  # For 10,000 keys.
+        schemas = [await cluster.create_table(name) for name in ("largest", "second", "third")]
+        for schema, row_count in zip(schemas, (6000, 3500, 3500), strict=True):
+            await cluster.insert_rows(schema, row_count, lane_count=10**12)
+        await wait_for_state(cluster, schemas[0], "coarsened")
+        view = await cluster.acquire_view()
+        assert "model_budget_bytes" in view.get_table_statistics(schemas[0]).training_problem
+        assert [view.get_table_statistics(schema).training_state for schema in schemas[1:]] == ["ok", "ok"]
+        await wait_for_row_count(cluster.views, schemas[0], 6000)
+        for schema in schemas[1:]:
+            await cluster.drop_table(schema)
+        await wait_for_state(cluster, schemas[0], "ok")
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_tables_regain_their_columns_one_at_a_time_and_only_with_room_for_their_growth():
+    schema = TableSchema("events", (Column("a", ColumnType.BIGINT),), group_columns=("a",))
+
+    def plan_changes(row_counts, has_successor=False):
+        tables = {
+            str(index): TableView(
+                (ModelRecord(RowRange(Cut(0), Cut(1), row_count), ModelKind.WINDOW, FileReference("", 1, ("node",))),),
+                coarsening=Coarsening(("a",), 8_000_000, 1.0),
+                successor=TableView() if has_successor and index else None,
+            )
+            for index, row_count in enumerate(row_counts)
+        }
+        return key_limit.plan_budget_coarsenings(dict.fromkeys(tables, schema), tables, 400_000_000, 8_000_000)
+
+    assert plan_changes([700_000, 600_000]) == {"1": None}
+    assert plan_changes([700_000, 600_000], has_successor=True) == plan_changes([950_000]) == {}
 
 
 @pytest.mark.parametrize(

@@ -1,17 +1,17 @@
-"""The training tasks of large windows share the memory slots of their host."""
+"""Training tasks share the memory budget of their node, and the memory slots of their host."""
 
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
 
-import pytest
-
 from draftmark.controller.host_memory import HostMemory
 from draftmark.controller.model_messages import TrainingQueue
 from draftmark.model.training import reports
-from draftmark.node import piece_collector, shard_trainer
+from draftmark.node import piece_collector, shard_trainer, training_memory
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.shard_trainer import ShardTrainer
+from draftmark.node.training_memory import MemoryBudget
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
+from tests.views.test_successors import open_sql_runner
 
 
 def test_first_level_task_of_a_large_window_takes_a_memory_slot(tmp_path, monkeypatch):
@@ -75,7 +75,6 @@ def test_report_buffers_fewer_rows_on_a_host_without_free_memory(tmp_path, monke
     assert set(sizes_bytes) == {reports._MIN_PASS_BYTES}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merger reserves no memory for its keys")
 def test_merger_reserves_memory_for_the_window_that_it_builds(tmp_path, monkeypatch):
     sizes_bytes, compute = [], ModelBuilder._compute
 
@@ -94,3 +93,78 @@ def test_merger_reserves_memory_for_the_window_that_it_builds(tmp_path, monkeypa
     run_scenario(tmp_path, scenario, node_count=1)
     reserved_bytes, model_bytes = sizes_bytes[0]
     assert reserved_bytes >= 8 * model_bytes
+
+
+def test_jobs_of_many_tables_finish_one_at_a_time_on_nodes_without_a_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr(training_memory, "_BUDGET_SHARE", 0)
+    monkeypatch.setattr(training_memory, "_MAX_EXEMPT_BYTES", 0)
+    running_keys, overlaps, table_ids, train_window = [], [], set(), ModelBuilder._train_window
+
+    async def record_job(builder, request, *arguments):
+        overlaps.append((key := (builder, request.queue)) in running_keys)
+        running_keys.append(key)
+        try:
+            merger = await train_window(builder, request, *arguments)
+        finally:
+            running_keys.remove(key)
+        table_ids.add(request.schema.table_id)
+        return merger
+
+    monkeypatch.setattr(ModelBuilder, "_train_window", record_job)
+
+    async def scenario(cluster):
+        schemas = [await cluster.create_table(f"events_{index}") for index in range(6)]
+        await asyncio.gather(*(cluster.insert_rows(schema, 60_000) for schema in schemas))
+        await wait_until(lambda: asyncio.sleep(0, len(table_ids) == len(schemas)))
+
+    run_scenario(tmp_path, scenario, node_count=2)
+    assert not any(overlaps)
+
+
+def test_task_waits_in_order_and_only_while_its_own_queue_is_occupied():
+    async def run():
+        budget, started_names, releases = MemoryBudget(lambda: 10 << 30), [], {}
+
+        async def run_task(name, queue_name, size_bytes):
+            async with budget.reserve_bytes(queue_name, size_bytes):
+                started_names.append(name)
+                await releases.setdefault(name, asyncio.Event()).wait()
+
+        async def get_started_names():
+            for _ in range(10):
+                await asyncio.sleep(0)
+            return "".join(started_names)
+
+        plan = [("a", "x", 4 << 30), ("b", "x", 4 << 30), ("c", "x", 20 << 30), ("d", "x", 1 << 30)]
+        plan += [("e", "y", 20 << 30), ("f", "x", 1 << 20), ("g", "y", 1 << 30)]
+        tasks = {each[0]: asyncio.create_task(run_task(*each)) for each in plan}
+        assert await get_started_names() == "abef"
+        tasks["g"].cancel()
+        for name, expected_names in (("a", "abef"), ("e", "abef"), ("b", "abefc"), ("c", "abefcd")):
+            releases[name].set()
+            assert await get_started_names() == expected_names
+
+    asyncio.run(run())
+
+
+def test_rebuild_reserves_memory_for_the_keys_that_its_rows_may_have(tmp_path, monkeypatch):
+    requests, build_model = asyncio.Queue(), ModelBuilder.build_model
+
+    async def record_request(builder, request):
+        if request.max_bytes and request.schema.group_columns == ("order_id",):
+            requests.put_nowait(request)
+        return await build_model(builder, request)
+
+    monkeypatch.setattr(ModelBuilder, "build_model", record_request)
+
+    async def scenario(cluster):
+        await cluster.acquire_view(await cluster.insert_rows(await cluster.create_table(), 60_000))
+        async with open_sql_runner(cluster) as run_sql:
+            await run_sql("ALTER TABLE events ADD COLUMN order_id BIGINT")
+            await run_sql("ALTER TABLE events SET (group_columns = 'order_id')")
+        request = await asyncio.wait_for(requests.get(), TIMEOUT_S)
+        assert (
+            training_memory.estimate_task_bytes(request, 0) > request.row_count * training_memory.MEMORY_BYTES_PER_KEY
+        )
+
+    run_scenario(tmp_path, scenario, node_count=1)

@@ -32,10 +32,11 @@ def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
             "the current models answer until then"
         )
     if table.coarsening is not None:
-        return "coarsened", (
-            f"the table has over {table.coarsening.max_key_count:,} keys (max_table_key_count), so its models treat "
-            f"these group columns as ordinary columns: {', '.join(table.coarsening.omitted_columns)}"
-        )
+        cause = f"the table has over {table.coarsening.max_key_count:,} keys (max_table_key_count)"
+        if table.coarsening.omitted_keys_per_row:
+            cause = "the keys of all tables exceeded model_budget_bytes and the table had the most"
+        names = ", ".join(table.coarsening.omitted_columns)
+        return "coarsened", f"{cause}, so its models treat these group columns as ordinary columns: {names}"
     return "ok", None
 
 

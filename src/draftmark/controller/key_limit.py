@@ -5,7 +5,7 @@ since models omit them when there are too many. Memory follows the bytes of the 
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +18,9 @@ from draftmark.schema import TableSchema
 
 MAX_DEFAULT_KEY_COUNT = 8_000_000
 _HOST_BYTES_PER_KEY = 1500
+_BUDGET_BYTES_PER_KEY = 400  # In a gateway: the key in each window, and the arrays that are derived from those.
+_MIN_TOTAL_KEY_LIMIT = 1_000_000  # A smaller model budget only lowers the resolution.
+_RESTORED_SHARE = 0.8  # Of the total limit. The margin exceeds the error of the estimates.
 _TEXT_BYTES_PER_KEY = 128  # The default limit then allows 1 GB of text, half of what one Arrow array holds.
 _MIN_SKETCHED_KEY_COUNT = 1000  # Smaller models cannot matter, and their sketches would only enlarge the manifest.
 _REGISTER_COUNT = 256  # Indexed by the low byte of a hash. The standard error is 6.5%.
@@ -52,14 +55,60 @@ def choose_coarsening(schema: TableSchema, table: TableView, max_key_count: int)
 
     Every change rebuilds the table's models, and the margin makes another one less likely.
     """
-    counts = estimate_key_counts(model.key_sketch for model in table.models)
-    if sum(counts) <= max_key_count:
+    value_counts = _estimate_value_counts(schema, table)
+    if sum(value_counts.values()) <= max_key_count:
         return table.coarsening
-    value_counts = dict(zip(table.get_model_schema(schema).group_columns, counts, strict=True))
     while sum(value_counts.values()) > max_key_count / 2:
         del value_counts[max(value_counts, key=value_counts.__getitem__)]
     omitted_columns = tuple(name for name in schema.group_columns if name not in value_counts)
     return Coarsening(omitted_columns, max_key_count)
+
+
+def plan_budget_coarsenings(
+    schemas: Mapping[str, TableSchema], tables: Mapping[str, TableView], budget_bytes: int, max_key_count: int
+) -> dict[str, Coarsening | None]:
+    """Return by table id the changes that fit the keys of all `tables` to `budget_bytes`. None restores all columns.
+
+    Past the budget, the columns with the most values are omitted. `max_key_count` is the limit of one table.
+    """
+    max_total_count = max(budget_bytes / _BUDGET_BYTES_PER_KEY, _MIN_TOTAL_KEY_LIMIT)
+    columns = sorted(
+        (count, table_id, name)
+        for table_id, table in tables.items()
+        for name, count in _estimate_value_counts(schemas[table_id], table.successor or table).items()
+    )
+    total_count = sum(count for count, *_ in columns)
+    changes: dict[str, Coarsening | None] = {}
+    while total_count > max_total_count:
+        count, table_id, name = columns.pop()
+        total_count -= count
+        table = tables[table_id].successor or tables[table_id]
+        row_count = sum(model.rows.row_count for model in table.models if model.key_sketch)
+        previous = changes.get(table_id, table.coarsening)
+        if previous is None:
+            changes[table_id] = Coarsening((name,), max_key_count, count / row_count)
+        else:
+            keys_per_row = previous.omitted_keys_per_row and previous.omitted_keys_per_row + count / row_count
+            changes[table_id] = Coarsening((*previous.omitted_columns, name), previous.max_key_count, keys_per_row)
+    return changes or _plan_restoration(tables, min(_RESTORED_SHARE * max_total_count - total_count, max_key_count))
+
+
+def _plan_restoration(tables: Mapping[str, TableView], free_key_count: float) -> dict[str, Coarsening | None]:
+    """Restore one table, while the keys of all others are known. Its omitted keys may have grown with its rows."""
+    omitted_counts = {
+        table_id: table.coarsening.omitted_keys_per_row * sum(model.rows.row_count for model in table.models)
+        for table_id, table in tables.items()
+        if table.coarsening and table.coarsening.omitted_keys_per_row
+    }
+    if not omitted_counts or any(table.successor or table.rebuilding_row_count for table in tables.values()):
+        return {}
+    table_id = min(omitted_counts, key=omitted_counts.__getitem__)
+    return {table_id: None} if omitted_counts[table_id] <= free_key_count else {}
+
+
+def _estimate_value_counts(schema: TableSchema, table: TableView) -> dict[str, float]:
+    counts = estimate_key_counts(model.key_sketch for model in table.models)
+    return dict(zip(table.get_model_schema(schema).group_columns, counts, strict=True)) if counts else {}
 
 
 def _hash_dictionary(values: pa.Array) -> np.ndarray:

@@ -70,6 +70,7 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     retains_report: bool = False  # The node keeps the partitions of the report, and the output is a RetainedReport.
     is_large: bool = False  # The task takes several times the bytes of a large window in memory.
     is_small: bool = False  # The task has its own slots, so that it does not wait for another table's bulk load.
+    memory_bytes: int = 0  # The task's expected peak.
 
 
 class ExtensionBase(msgspec.Struct, frozen=True):
@@ -95,7 +96,8 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     avoided_node_ids: frozenset[str] = frozenset()  # They have no memory or CPU time to spare for reports.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
     backlog_s: float = 0.0  # For a new delta, the age of the table's oldest one.
-    key_count: int = 0  # Estimated from the models that the window replaces.
+    key_count: int = 0  # Estimated from the models that the window replaces or extends.
+    has_unknown_keys: bool = False  # One of those models has no file, so `key_count` omits its keys.
 
     @property
     def row_count(self) -> int:

@@ -16,7 +16,12 @@ from msgspec.structs import replace
 from draftmark.controller.clock import ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.host_memory import read_host_memory
-from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit, estimate_key_counts
+from draftmark.controller.key_limit import (
+    choose_coarsening,
+    compute_default_key_limit,
+    estimate_key_counts,
+    plan_budget_coarsenings,
+)
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
@@ -98,6 +103,7 @@ class TableUpdater:
         )
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
+        self._budget_coarsenings: dict[str, Coarsening | None] = {}  # By table id, for the next tick.
         self._row_changes: dict[str, asyncio.Task[RowChange | None]] = {}  # By table id.
         self._row_change_errors: dict[str, str] = {}
 
@@ -116,6 +122,14 @@ class TableUpdater:
         self._served.trainer.schedule_jobs(schemas, manifest, cut)
         successors = {table_id: table.successor for table_id, table in manifest.tables.items() if table.successor}
         self._successors.trainer.schedule_jobs(schemas, replace(manifest, tables=successors), cut)
+        settings, self._budget_coarsenings = self._context.topology.settings, {}
+        max_key_count = settings.max_table_key_count or self._default_key_limit
+        try:
+            self._budget_coarsenings = plan_budget_coarsenings(
+                schemas, manifest.tables, settings.model_budget_bytes, max_key_count
+            )
+        except Exception:  # One table's sketches must not stop the tick.
+            logger.exception("fitting the keys of all tables to model_budget_bytes failed")
 
     def cancel_jobs(self, table_id: str) -> None:
         self._served.cancel_jobs(table_id)
@@ -206,6 +220,8 @@ class TableUpdater:
             coarsening = None
         else:
             coarsening = choose_coarsening(schema, table, configured_limit or self._default_key_limit)
+            if coarsening == table.coarsening:
+                coarsening = self._budget_coarsenings.pop(schema.table_id, coarsening)
         if not has_new_columns and coarsening == table.coarsening:
             return table
         logger.warning(

@@ -185,6 +185,7 @@ class Trainer:
             is_trained = self._get_pool(job) not in (None, JobKind.COALESCE)
             max_bytes = budget.compute_job_bytes(schema, job) if is_trained else None
             retries = self._tables[schema.table_id].retries[job.kind]
+            models = (*job.inputs, job.base) if job.base else job.inputs
             request = BuildModelRequest(
                 schema=schema,
                 parts=job.split_rows(len(manifest.shard_ids)),
@@ -200,7 +201,8 @@ class Trainer:
                     each.node_id for each in self._list_jobs() if is_trained and each.job.kind > JobKind.FIRST_LEVEL
                 ),
                 job_id=job_id if is_trained else "",
-                key_count=int(sum(estimate_key_counts(model.key_sketch for model in job.inputs))),
+                key_count=int(sum(estimate_key_counts(model.key_sketch for model in models))),
+                has_unknown_keys=any(model.file is None for model in models),
             )
             task = asyncio.create_task(self._run_job(job, request, node_id))
             self._tables[schema.table_id].jobs.append(_RunningJob(job, node_id, request.job_id, task))

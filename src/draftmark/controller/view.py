@@ -101,7 +101,8 @@ class JobRecord(msgspec.Struct, frozen=True, array_like=True):
 
 class Coarsening(msgspec.Struct, frozen=True):
     omitted_columns: tuple[str, ...]  # The group columns that the table's models treat as ordinary columns.
-    max_key_count: int  # The limit that the table exceeded.
+    max_key_count: int  # The limit of one table at the time.
+    omitted_keys_per_row: float = 0.0  # Positive if the cause was the model budget, and not that limit.
 
 
 class AppliedDeletions(msgspec.Struct, frozen=True):

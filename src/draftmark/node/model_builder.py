@@ -34,6 +34,12 @@ from draftmark.node.delta_fetcher import DeltaFetcher
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.report_partitions import combine_partition
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
+from draftmark.node.training_memory import (
+    MEMORY_BYTES_PER_KEY,
+    MEMORY_BYTES_PER_MODEL_BYTE,
+    MemoryBudget,
+    estimate_task_bytes,
+)
 from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
@@ -47,7 +53,6 @@ _MAX_PARALLEL_FILE_COUNT = 4
 _THREAD_COUNT = 4
 _MEMORY_SHARE = 0.6  # Of the available memory. The host also fits pieces, and serves its replicas.
 _MIN_MEMORY_BYTES = 128 << 20
-_MEMORY_BYTES_PER_MODEL_BYTE = 8  # The merger takes 4.5, and its node may also report on another large window.
 _MIN_TRIMMED_ROW_COUNT = 50_000_000
 _MIN_LOGGED_PHASE_S = 15.0
 _TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually released its merger.
@@ -99,7 +104,9 @@ class ModelBuilder:
         distributor: FileDistributor,
         receiver: OutputReceiver,
         small_job_lock: ExpiringLock,
+        memory_budget: MemoryBudget,
     ) -> None:
+        self._memory_budget = memory_budget
         self._context = context
         self._distributor = distributor
         self._receiver = receiver
@@ -114,6 +121,12 @@ class ModelBuilder:
     async def build_model(self, request: BuildModelRequest) -> ModelRecord:
         if request.max_bytes is None:
             return await self._store_model(request, request.rows, await self._build_points(request))
+        size_bytes = estimate_task_bytes(request, max(request.max_bytes, request.base.max_bytes if request.base else 0))
+        queue_name = f"merger-{request.queue}" + "-small" * request.is_small_job
+        async with self._memory_budget.reserve_bytes(queue_name, size_bytes):
+            return await self._build_window(request)
+
+    async def _build_window(self, request: BuildModelRequest) -> ModelRecord:
         base, rows, max_bytes, checkpoint = request.base, request.rows, request.max_bytes, None
         stopwatch = _Stopwatch(request)
         with self._reserve_memory(request) as limits:
@@ -143,11 +156,12 @@ class ModelBuilder:
 
     @contextmanager
     def _reserve_memory(self, request: BuildModelRequest) -> Iterator[_MemoryLimits]:
-        free_bytes = _MEMORY_SHARE * read_host_memory().available_bytes - self._reserved_bytes
+        key_bytes = MEMORY_BYTES_PER_KEY * request.key_count
+        free_bytes = _MEMORY_SHARE * read_host_memory().available_bytes - self._reserved_bytes - key_bytes
         memory_bytes = max(_MIN_MEMORY_BYTES, int(request.memory_share * free_bytes))
         requested_bytes = request.max_bytes or 0, request.base.max_bytes if request.base else 0
-        sizes_bytes = [min(size_bytes, memory_bytes // _MEMORY_BYTES_PER_MODEL_BYTE) for size_bytes in requested_bytes]
-        self._reserved_bytes += (reserved_bytes := max(sizes_bytes) * _MEMORY_BYTES_PER_MODEL_BYTE)
+        sizes_bytes = [min(size_bytes, memory_bytes // MEMORY_BYTES_PER_MODEL_BYTE) for size_bytes in requested_bytes]
+        self._reserved_bytes += (reserved_bytes := max(sizes_bytes) * MEMORY_BYTES_PER_MODEL_BYTE + key_bytes)
         try:
             yield _MemoryLimits(memory_bytes, *sizes_bytes)
         finally:

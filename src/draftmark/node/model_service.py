@@ -33,6 +33,7 @@ from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.report_partitions import ReportStore
 from draftmark.node.resumable_jobs import ResumableJobs
 from draftmark.node.shard_trainer import ShardTrainer
+from draftmark.node.training_memory import create_training_budget
 from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference, ModelFileStore
 from draftmark.storage.model_transfer import (
@@ -66,8 +67,9 @@ async def open_model_service(context: ProcessContext, host: ReplicaHost) -> Asyn
     tasks, receiver, reports = TaskRegistry(), OutputReceiver(), ReportStore()
     # Each thread that competes for the GIL delays every callback of the event loop; see journal/bug-slow-ticks.md.
     small_job_lock = ExpiringLock(SMALL_JOB_HOLD_S)
-    trainer = ShardTrainer(context, host, receiver, reports, small_job_lock)
-    builder, jobs = ModelBuilder(context, distributor, receiver, small_job_lock), ResumableJobs()
+    memory_budget = create_training_budget(context)
+    trainer = ShardTrainer(context, host, receiver, reports, small_job_lock, memory_budget)
+    builder, jobs = ModelBuilder(context, distributor, receiver, small_job_lock, memory_budget), ResumableJobs()
 
     async def build_model(request: BuildModelRequest) -> ModelRecord:
         build = functools.partial(builder.build_model, request)

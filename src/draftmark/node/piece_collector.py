@@ -29,6 +29,7 @@ from draftmark.coordinator.context import ProcessContext, ping_node
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.report_partitions import fetch_partition
 from draftmark.node.shard_groups import Group, group_sources, list_primary_nodes
+from draftmark.node.training_memory import WINDOW_BYTES_PER_KEY, estimate_task_bytes
 from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
@@ -46,7 +47,6 @@ _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
 _MIN_LARGE_WINDOW_BYTES = 50_000_000
-_WINDOW_BYTES_PER_KEY = 32  # Keys are never dropped to fit `max_bytes`.
 
 
 def _is_replica_failure(error: DraftmarkError) -> bool:
@@ -214,13 +214,16 @@ class PieceCollector:
 
         base = None if is_summary else self._request.base  # An extension reports on the whole window.
         max_bytes = max(self._request.max_bytes or 0, base.max_bytes if base else 0)
-        is_large = max_bytes + _WINDOW_BYTES_PER_KEY * self._request.key_count >= _MIN_LARGE_WINDOW_BYTES
+        is_large = max_bytes + WINDOW_BYTES_PER_KEY * self._request.key_count >= _MIN_LARGE_WINDOW_BYTES
         # A first-level summary overtakes the previous job's report, so that its plan is ready when that report ends.
         is_small = self._request.is_small_job or (is_summary and queue is TrainingQueue.URGENT)
+        memory_bytes = estimate_task_bytes(self._request, max_bytes)
 
         def create_task(task_id: str) -> TrainPieceRequest:
             address = self._context.address
-            return TrainPieceRequest(task_id, address, group, queue, message, retains_report, is_large, is_small)
+            return TrainPieceRequest(
+                task_id, address, group, queue, message, retains_report, is_large, is_small, memory_bytes
+            )
 
         await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)
 

@@ -41,6 +41,7 @@ from draftmark.model.training.window_training import answer_request, split_answe
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.report_partitions import ReportStore
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
+from draftmark.node.training_memory import MemoryBudget
 from draftmark.query_budget import QueryBudget
 from draftmark.rpc import Empty
 from draftmark.storage.host_slots import hold_slot
@@ -99,7 +100,9 @@ class ShardTrainer:
         receiver: OutputReceiver,
         reports: ReportStore,
         small_job_lock: ExpiringLock,
+        memory_budget: MemoryBudget,
     ) -> None:
+        self._memory_budget = memory_budget
         self._context = context
         self._host = host
         self._receiver = receiver
@@ -177,6 +180,7 @@ class ShardTrainer:
             async with (
                 self._hold_slot(slot_name, self._slot_count),
                 self._hold_slot(memory_slot_name, self._large_slot_count) if request.is_large else nullcontext(),
+                self._memory_budget.reserve_bytes(slot_name, request.memory_bytes),
                 self._small_job_lock.hold_lock() if request.is_small else nullcontext(),
             ):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
