@@ -168,6 +168,25 @@ def test_wrong_passwords_of_many_users_do_not_exclude_another(monkeypatch):
     asyncio.run(run())
 
 
+def test_wrong_passwords_do_not_delay_their_user_at_another_address(monkeypatch):
+    may_finish = threading.Event()
+
+    async def run():
+        catalog = Catalog(MemoryCoordinator(), "token")
+        await change_catalog(catalog, CreateUser("ann", "right"), 20)
+        await catalog.refresh(20)
+        monkeypatch.setattr(UserRecord, "verify_password", lambda _, text: may_finish.wait(20) and text == "right")
+        monkeypatch.setattr(catalog, "has_lease", lambda: True)
+        requests = [(f"ann:{index}", 5, "127.0.0.2") for index in range(300)] + [("ann:right", 5, "127.0.0.1")]
+        attempts = asyncio.gather(*(catalog.find_user_by_token(*each) for each in requests), return_exceptions=True)
+        for _ in range(10):
+            await asyncio.sleep(0)
+        may_finish.set()
+        assert (await attempts)[-1] == catalog.users["ann"]
+
+    asyncio.run(run())
+
+
 def test_simultaneous_first_sign_ins_of_all_users_are_accepted(monkeypatch):
     credentials = create_credentials("right")
     users = [UserRecord(f"analyst_{index}", "reader", credentials) for index in range(1800)]

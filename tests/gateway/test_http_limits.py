@@ -116,6 +116,24 @@ def test_connections_of_one_user_leave_room_for_another(cluster, session, open_g
     run_with_server(open_gateway, cluster.token, check)
 
 
+def test_two_users_who_fill_the_limit_do_not_exclude_the_admin(cluster, session, open_gateway, monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 256)
+    for name in ("first_pool", "second_pool"):
+        session.run_query(f"CREATE USER {name} PASSWORD 'secret'")
+
+    async def check(client):
+        with ExitStack() as stack:
+
+            async def send_request(token):
+                request = f"GET /v1/tables HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n"
+                return int((await (await open_stream(stack, client, request.encode())).readline()).split()[1])
+
+            tokens = ["first_pool:secret", "second_pool:secret"] * 129 + [cluster.token] * 2
+            assert [await send_request(token) for token in tokens] == [200] * 256 + [429, 429, 200, 429]
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
 def test_tls_serves_clients_that_trust_the_ca(cluster, open_gateway, tmp_path):
     tls = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"])
 

@@ -239,11 +239,12 @@ def test_tls_is_verified_and_required(tmp_path):
             psycopg.connect(gateway.get_url(), sslmode="disable")
 
 
-def test_connection_past_the_limit_is_refused(fake_gateway, connection, monkeypatch):
+def test_connection_past_the_limit_is_refused(monkeypatch):
     monkeypatch.setattr("draftmark.protocols.postgres.server.MAX_CONNECTION_COUNT", 1)
-    with pytest.raises(psycopg.OperationalError, match="limit of 1 PostgreSQL connections"):
-        psycopg.connect(fake_gateway.get_url(), sslmode="prefer")
-    assert connection.execute(QUERY).rowcount == 2
+    with serve_fake_gateway() as gateway, psycopg.connect(gateway.get_url()) as connection:
+        with pytest.raises(psycopg.OperationalError, match="limit of 1 PostgreSQL connections"):
+            psycopg.connect(gateway.get_url(), sslmode="prefer")
+        assert connection.execute(QUERY).rowcount == 2
 
 
 def test_large_messages_of_one_user_leave_room_for_another(monkeypatch):
@@ -271,6 +272,16 @@ def test_sessions_of_one_user_leave_room_for_another(monkeypatch):
         with pytest.raises(psycopg.OperationalError, match="the user is at its limit of 14"):
             psycopg.connect(gateway.get_url("analyst"))
         assert stack.enter_context(psycopg.connect(gateway.get_url())).execute(QUERY).rowcount == 2
+
+
+def test_admin_connects_beyond_a_limit_that_others_fill(monkeypatch):
+    monkeypatch.setattr("draftmark.protocols.postgres.server.MAX_CONNECTION_COUNT", 1)
+    monkeypatch.setattr("draftmark.protocols.connection_limit._ADMIN_SHARE", 1)
+    with serve_fake_gateway() as gateway, psycopg.connect(gateway.get_url("analyst")):
+        with pytest.raises(psycopg.OperationalError, match="limit of 1 PostgreSQL connections"):
+            psycopg.connect(gateway.get_url("analyst"))
+        with psycopg.connect(gateway.get_url()) as connection:
+            assert connection.execute(QUERY).rowcount == 2
 
 
 def test_unauthenticated_connections_do_not_exclude_a_user(monkeypatch):

@@ -54,6 +54,14 @@ class CapacityLimit:
         reservation.grow_to(amount)
         return reservation
 
+    def reserve_unchecked(self, amount: int, user_name: str) -> "Reservation":
+        reservation = Reservation(self, user_name)
+        reservation._set_amount(amount)
+        return reservation
+
+    def get_user_amount(self, user_name: str) -> int:
+        return self._user_amounts[user_name]
+
 
 class Reservation:
     """A share of a CapacityLimit, released when its `with` block ends."""

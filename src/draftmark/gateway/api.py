@@ -79,7 +79,7 @@ class User:
 class Gateway(Protocol):
     """Every method raises DraftmarkError on failure, and checks the role of `user`."""
 
-    async def authenticate_token(self, token: str) -> User:
+    async def authenticate_token(self, token: str, client_host: str = "") -> User:
         """Return the user of the cluster token, or of a token of the form NAME:PASSWORD."""
         ...
 

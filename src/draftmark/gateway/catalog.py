@@ -58,6 +58,7 @@ class Catalog:
         self._renewal: asyncio.Task[None] | None = None
         self._verified_tokens = {_hash_token(admin_token): self._admin}
         self._verifications: dict[tuple[bytes, UserRecord | None], asyncio.Task[bool]] = {}
+        self._pending_origins: set[tuple[str, str]] = set()  # The user name and client host of each prioritized check.
         self.tables: dict[str, TableSchema] = {}
         self.tables_revision = 0  # Of the last change to one of `tables`.
         self.users: dict[str, UserRecord] = {}
@@ -125,7 +126,7 @@ class Catalog:
                 raise
         return self.users.get(name)
 
-    async def find_user_by_token(self, token: str, timeout_s: float) -> UserRecord | None:
+    async def find_user_by_token(self, token: str, timeout_s: float, client_host: str = "") -> UserRecord | None:
         digest = _hash_token(token)
         if self._verified_tokens.get(digest) is self._admin:
             return self._admin
@@ -137,13 +138,27 @@ class Catalog:
             return None
         key = (digest, user)
         if key not in self._verifications:  # A client that opens many connections at once takes one slot of the queue.
-            self._verifications[key] = task = asyncio.create_task(_verify_password(user or _DECOY_USER, password))
+            self._verifications[key] = task = asyncio.create_task(
+                self._verify_password(user or _DECOY_USER, password, client_host)
+            )
             task.add_done_callback(lambda done: self._verifications.pop(key).cancelled() or done.exception())
         if not await asyncio.shield(self._verifications[key]) or user is None:
             return None
         if len(self._verified_tokens) < _MAX_VERIFIED_TOKEN_COUNT and self.users.get(user_name) == user:
             self._verified_tokens[digest] = user
         return user
+
+    async def _verify_password(self, user: UserRecord, password: str, client_host: str) -> bool:
+        """Wrong passwords delay no other user. A host's first pending check also overtakes the user's other ones."""
+        origin = user.name, client_host
+        is_first = origin not in self._pending_origins
+        self._pending_origins.add(origin)
+        try:
+            with QueryBudget(user.name):
+                return await _password_executor.run_function(partial(user.verify_password, password), is_cheap=is_first)
+        finally:
+            if is_first:
+                self._pending_origins.remove(origin)
 
     async def commit_change(
         self, create_writes: Callable[[], Mapping[str, bytes | None]], timeout_s: float, invalidates_copies: bool = True
@@ -228,11 +243,6 @@ def decode_users(entries: Mapping[str, Entry]) -> list[UserRecord]:
     return [
         decode_record(entry.value, UserRecord) for key, entry in entries.items() if key != records.VERSION_FENCE_KEY
     ]
-
-
-async def _verify_password(user: UserRecord, password: str) -> bool:
-    with QueryBudget(user.name):  # Wrong passwords of one user do not delay the sign-in of another.
-        return await _password_executor.run_function(partial(user.verify_password, password))
 
 
 def _hash_token(token: str) -> bytes:

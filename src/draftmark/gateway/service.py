@@ -149,8 +149,8 @@ class GatewayService:
             await stack.enter_async_context(self._offloader.serve())
             yield
 
-    async def authenticate_token(self, token: str) -> User:
-        record = await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S)
+    async def authenticate_token(self, token: str, client_host: str = "") -> User:
+        record = await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S, client_host)
         if record is None:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")
         return record.to_user()

@@ -3,10 +3,12 @@
 from collections.abc import Callable
 
 from draftmark.gateway.admission import CapacityLimit, Reservation
+from draftmark.gateway.api import User
 
 Evictor = Callable[[], object]  # Closes a connection, and identifies it.
 
 _MIN_UNAUTHENTICATED_COUNT = 256  # Accepted even if authenticated connections fill the limit.
+_ADMIN_SHARE = 1 / 256  # Of the capacity. An admin gets this many connections even if others fill the limit.
 
 
 class UnauthenticatedConnections:
@@ -40,18 +42,22 @@ class ConnectionLimit:
         self._reservations: dict[Evictor, Reservation] = {}
         self._unauthenticated = UnauthenticatedConnections()
 
-    @property
-    def authenticated_count(self) -> int:
-        return self._limit.used
+    def is_full_for(self, user: User) -> bool:
+        return self._limit.used >= self._limit.capacity and not self._is_exempt(user)
+
+    def _is_exempt(self, user: User) -> bool:
+        min_count = int(_ADMIN_SHARE * self._limit.capacity)
+        return user.role == "admin" and self._limit.get_user_amount(user.name) < min_count
 
     def add_connection(self, evict: Evictor, peer_address: tuple[str, int] | None) -> None:
-        capacity = self._limit.capacity - self._limit.used + _MIN_UNAUTHENTICATED_COUNT
+        capacity = max(self._limit.capacity - self._limit.used, 0) + _MIN_UNAUTHENTICATED_COUNT
         self._unauthenticated.add_connection(evict, peer_address, capacity)
 
-    def assign_user(self, evict: Evictor, user_name: str) -> None:
+    def assign_user(self, evict: Evictor, user: User) -> None:
         """Charge the connection to its first user, or raise OVERLOADED. It is then never evicted."""
         if evict not in self._reservations:
-            self._reservations[evict] = self._limit.reserve(1, user_name)
+            reserve = self._limit.reserve_unchecked if self._is_exempt(user) else self._limit.reserve
+            self._reservations[evict] = reserve(1, user.name)
             self._unauthenticated.remove_connection(evict)
 
     def remove_connection(self, evict: Evictor) -> None:

@@ -9,6 +9,7 @@ from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation
+from draftmark.gateway.api import User
 from draftmark.protocols.connection_limit import ConnectionLimit
 
 MAX_HEAD_BYTES = 16 << 10
@@ -59,11 +60,11 @@ class HttpConnection(web.RequestHandler):
         self._limits.connections.remove_connection(self._evict_connection)
         self._hold_pipelined_data(b"")
 
-    def admit_request(self, user_name: str, body: StreamReader) -> None:
+    def admit_request(self, user: User, body: StreamReader) -> None:
         """Accept an authenticated request, or raise OVERLOADED if its connection exceeds the limit."""
         if self.transport:
-            self._limits.connections.assign_user(self._evict_connection, user_name)
-        self._user_name, self._authenticated_body = user_name, body
+            self._limits.connections.assign_user(self._evict_connection, user)
+        self._user_name, self._authenticated_body = user.name, body
 
     def _evict_connection(self) -> None:
         if self._request_count > self._response_count or self._refusal or self._open_transport.is_closing():

@@ -121,7 +121,7 @@ class HttpServer:
             if request.path not in self._public_paths:
                 user = await self._authenticate_request(request)
                 try:
-                    cast(HttpConnection, request.protocol).admit_request(user.name, request.content)
+                    cast(HttpConnection, request.protocol).admit_request(user, request.content)
                 except DraftmarkError as error:
                     response = _create_error_response(error, _STATUS_BY_CODE[error.code])
                     response.force_close()
@@ -146,7 +146,7 @@ class HttpServer:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() != "bearer":
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the header `Authorization: Bearer TOKEN` is required")
-        return await self._gateway.authenticate_token(token.strip())
+        return await self._gateway.authenticate_token(token.strip(), request.remote or "")
 
 
 def _encode_refusal(code: ErrorCode, message: str) -> bytes:

@@ -74,13 +74,12 @@ class PostgresServer:
                 if isinstance(startup, CancelRequest):
                     self._registry.cancel_statement(startup.process_id, startup.secret_key)
                     return
-                # libpq would not show an error that came in reply to its SSL request.
-                if self._connection_limit.authenticated_count >= MAX_CONNECTION_COUNT:
-                    raise _build_connection_limit_error()
                 user = await authenticate_user(connection, startup, self._gateway)
+            if self._connection_limit.is_full_for(user):
+                raise _build_connection_limit_error()
             connection.set_user(user.name)
             settings = Settings(collect_settings(startup, user))
-            self._connection_limit.assign_user(evict, user.name)
+            self._connection_limit.assign_user(evict, user)
             with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
                 executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings, connection)
                 await Session(connection, executor, backend, settings).run()
