@@ -39,8 +39,13 @@ def write_segment(store: ShardStore, rows: pa.Table, schema: TableSchema = SCHEM
     asyncio.run(store.checkpoint())
 
 
+@pytest.mark.parametrize("listed_tick_count", [2, 5, 128])
 @pytest.mark.parametrize("seed", range(3))
-def test_tick_ranges_are_exact_through_checkpoints_compaction_and_restarts(tmp_path, seed):
+def test_tick_ranges_are_exact_through_checkpoints_compaction_and_restarts(
+    tmp_path, monkeypatch, seed, listed_tick_count
+):
+    monkeypatch.setattr(segment_writer, "_MAX_LISTED_TICK_COUNT", listed_tick_count)
+
     async def run():
         generator = random.Random(seed)
         store = open_store(tmp_path)
@@ -326,7 +331,6 @@ def test_chunks_of_a_widened_table_are_bounded_in_bytes(tmp_path, is_flushed):
     assert sum(row_counts) == 100_000 and max(sizes_bytes) < 80 << 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest lists every tick of every segment")
 def test_manifest_does_not_grow_with_the_ticks_of_a_segment(tmp_path):
     store, rows = open_store(tmp_path), generate_rows(0, 1)
     for _ in range(500):
@@ -334,3 +338,21 @@ def test_manifest_does_not_grow_with_the_ticks_of_a_segment(tmp_path):
         close_tick(store)
     asyncio.run(store.checkpoint())
     assert len(msgspec.msgpack.encode(read_manifest(tmp_path / MANIFEST_NAME, store.shard_id).tables)) < 4000
+
+
+def test_only_a_count_within_old_ticks_reads_the_segment_and_notices_its_damage(tmp_path):
+    store, rows, ticks = open_store(tmp_path), generate_rows(0, 2), []
+    for _ in range(200):
+        append_rows(store, rows)
+        ticks.append(close_tick(store))
+    asyncio.run(store.checkpoint())
+    store = open_store(tmp_path)
+    assert [store.count_rows(0, tick)[SCHEMA.table_id] for tick in ticks] == list(range(2, 402, 2))
+    asyncio.run(store.prefetch_row_counts(ticks[9], ticks[-1]))
+    (path,) = tmp_path.glob("*.segment")
+    path.write_bytes(bytes(path.stat().st_size))
+    assert store.count_rows(ticks[9], ticks[-1]) == {SCHEMA.table_id: 380}
+    assert (store.count_rows(ticks[99], ticks[-1]), store.damage) == ({SCHEMA.table_id: 200}, None)
+    with pytest.raises(DraftmarkError, match="damaged"):
+        store.count_rows(ticks[10], ticks[-1])
+    assert store.damage is not None

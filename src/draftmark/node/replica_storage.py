@@ -15,7 +15,7 @@ from draftmark.replication.methods import CopyContents
 from draftmark.replication.override import is_override_source
 from draftmark.storage.checkpoints import remove_damaged_files
 from draftmark.storage.commands import AppendRows, decode_entry
-from draftmark.storage.data_files import DamagedFileError
+from draftmark.storage.data_files import DamagedFileError, DataFile
 from draftmark.storage.manifest import MANIFEST_NAME, Manifest, read_manifest
 from draftmark.storage.shard_state import ShardState
 from draftmark.storage.shard_store import ShardStore
@@ -107,7 +107,11 @@ def read_contents(
     )
     for table in manifest.tables:
         for segment in table.segments:
-            for tick, row_count in struct.iter_unpack("<qq", segment.tick_counts):
+            tick_counts = segment.tick_counts  # If these are abridged, the earlier rows count for the first tick.
+            if segment.tick_counts_range:
+                with suppress(DamagedFileError):
+                    tick_counts = DataFile(directory.store_path, segment.file).read_range(*segment.tick_counts_range)
+            for tick, row_count in struct.iter_unpack("<qq", tick_counts):
                 (damaged_row_counts if segment.file.name == damaged_name else row_counts)[tick] += row_count
                 first_ticks.setdefault(table.schema.table_id, tick)
     log, checkpoint = _replay_log(wal_records), Position.unpack(manifest.index)

@@ -27,6 +27,7 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
 
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
         await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))
+        await host.get_store(request.shard_id).prefetch_row_counts(request.after_tick, request.tick)
         store = host.get_store(request.shard_id)
         # The replica may have been rebuilt since the proposal returned.
         await store.wait_closed(request.tick, timeout_s=0)

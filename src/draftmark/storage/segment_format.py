@@ -2,7 +2,8 @@
 
 The body has each column in turn, and then the ticks as indices into the segment's distinct ticks. A column is one
 row block column (see `block_kernels`) per row group. For text, those hold indices into one dictionary, which follows
-in slices: zstd frames of int32 lengths and UTF-8 bytes. A MessagePack footer has a checksum for each page of the body.
+in slices: zstd frames of int32 lengths and UTF-8 bytes. The body may end with the row count of each tick (see
+`SegmentInfo`). A MessagePack footer has a checksum for each page of the body.
 """
 
 import msgspec

@@ -29,6 +29,7 @@ from draftmark.table_sizes import compact_dictionary
 ROW_GROUP_ROW_COUNT = 4096  # A decoded column of a row group fits in the first-level cache.
 # A larger dictionary is ordered by first use, so that a few row groups need only a few of its slices.
 _MAX_UNORDERED_ENTRY_COUNT = 32_768
+_MAX_LISTED_TICK_COUNT = 128  # Of a segment in the manifest. Closing a tick counts the rows of only the newest ones.
 
 
 def write_segment(
@@ -49,11 +50,24 @@ def write_segment(
         columns[name] = _append_column(body, array, row_order, is_sorted=name == key_name)
     tick_indices, tick_counts = _index_ticks(ticks)
     stored = [*(columns[column.name] for column in schema.columns), _append_column(body, tick_indices, row_order)]
+    tick_counts, tick_counts_range = _move_tick_counts(body, tick_counts)
     contents = memoryview(body)
     checksums = [xxhash.xxh3_64_intdigest(contents[at : at + PAGE_BYTES]) for at in range(0, len(body), PAGE_BYTES)]
     footer = Footer(FORMAT_VERSION, len(ticks), ROW_GROUP_ROW_COUNT, _view_bytes(np.array(checksums, "<u8")), stored)
     file = write_data_file(directory, SEGMENT_SUFFIX, contents, msgspec.msgpack.encode(footer))
-    return Segment(file, SegmentInfo(file.info, len(columns), decoded_bytes, tick_counts, time_bounds))
+    info = SegmentInfo(file.info, len(columns), decoded_bytes, tick_counts.tobytes(), time_bounds, 0, tick_counts_range)
+    return Segment(file, info)
+
+
+def _move_tick_counts(body: bytearray, tick_counts: np.ndarray) -> tuple[np.ndarray, tuple[int, int, int] | None]:
+    """Append long `tick_counts` to `body`. Return `SegmentInfo.tick_counts` and `SegmentInfo.tick_counts_range`."""
+    if len(tick_counts) <= _MAX_LISTED_TICK_COUNT:
+        return tick_counts, None
+    offset, data = len(body), tick_counts.tobytes()
+    body += data
+    listed = tick_counts[-_MAX_LISTED_TICK_COUNT:].copy()
+    listed[0] = tick_counts[0, 0], tick_counts[: 1 - _MAX_LISTED_TICK_COUNT, 1].sum()
+    return listed, (offset, len(data), xxhash.xxh3_64_intdigest(data))
 
 
 def _view_bytes(array: np.ndarray) -> memoryview:
@@ -106,10 +120,10 @@ def _append_dictionary(body: bytearray, column: StoredColumn, array: pa.Array, i
     )
 
 
-def _index_ticks(ticks: np.ndarray) -> tuple[pa.Array, bytes]:
-    """Return the index of each row's tick among the distinct ticks, and `SegmentInfo.tick_counts`."""
+def _index_ticks(ticks: np.ndarray) -> tuple[pa.Array, np.ndarray]:
+    """Return the index of each row's tick among the distinct ticks, and the pairs of those and their row counts."""
     runs = pc.run_end_encode(ticks)
     distinct_ticks, indices = np.unique(runs.values, return_inverse=True)
     run_lengths = np.diff(runs.run_ends, prepend=0)
     tick_counts = np.column_stack([distinct_ticks, np.bincount(indices, run_lengths).astype(np.int64)])
-    return pa.array(np.repeat(indices, run_lengths)), tick_counts.astype("<i8").tobytes()
+    return pa.array(np.repeat(indices, run_lengths)), tick_counts.astype("<i8")

@@ -33,22 +33,51 @@ class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
     tick_counts: bytes  # int64 pairs of a tick and its row count, by ascending tick.
     time_bounds: tuple[int, int] | None
     deletion_count: int = 0  # The tombstones up to this number match none of its rows.
+    # If given, the file has the whole `tick_counts` at this offset, with this size and checksum. The manifest then has
+    # only the newest pairs, after one with the first tick and all earlier rows.
+    tick_counts_range: tuple[int, int, int] | None = None
+
+
+def _decode_tick_counts(data: bytes) -> np.ndarray:
+    """Return the ticks and their row counts, as two rows."""
+    return np.frombuffer(data, "<i8").reshape(-1, 2).T
+
+
+def _sum_row_counts(ticks: np.ndarray, row_counts: np.ndarray, bounds: tuple[int, int]) -> int:
+    return int(row_counts[(ticks > bounds[0]) & (ticks <= bounds[1])].sum())
 
 
 class Segment:
     def __init__(self, file: DataFile, info: SegmentInfo) -> None:
         self.file = file
         self.info = info
-        self._ticks, self._row_counts = np.frombuffer(info.tick_counts, "<i8").reshape(-1, 2).T
+        self._ticks, self._row_counts = _decode_tick_counts(info.tick_counts)
+        self._last_read_count: tuple[tuple[int, int] | None, int] = None, 0  # Its bounds, and the row count.
         self.first_tick, self.last_tick = int(self._ticks[0]), int(self._ticks[-1])
         self.row_count = int(self._row_counts.sum())
 
     def count_rows(self, after_tick: int, through_tick: int) -> int:
+        """It reads the file if `has_unlisted_bound`, unless the last such call had the same bounds."""
         if self.last_tick <= after_tick or self.first_tick > through_tick:
             return 0
         if after_tick < self.first_tick and self.last_tick <= through_tick:
             return self.row_count
-        return int(self._row_counts[(self._ticks > after_tick) & (self._ticks <= through_tick)].sum())
+        if not self.has_unlisted_bound(bounds := (after_tick, through_tick)):
+            return _sum_row_counts(self._ticks, self._row_counts, bounds)
+        if (last_count := self._last_read_count)[0] != bounds:
+            ticks, row_counts = self.read_tick_counts()
+            self._last_read_count = last_count = bounds, _sum_row_counts(ticks, row_counts, bounds)
+        return last_count[1]
+
+    def has_unlisted_bound(self, bounds: Sequence[int]) -> bool:
+        """Return whether one of the ticks `bounds` lies among those that only the file lists."""
+        is_abridged = self.info.tick_counts_range is not None
+        return is_abridged and any(self.first_tick <= tick < self._ticks[1] for tick in bounds)
+
+    def read_tick_counts(self) -> np.ndarray:
+        """Return all ticks and their row counts, as two rows."""
+        file_range = self.info.tick_counts_range
+        return _decode_tick_counts(self.file.read_range(*file_range) if file_range else self.info.tick_counts)
 
     def count_live_rows(
         self, schema: TableSchema, after_tick: int, through_tick: int, tombstones: Sequence[AddTombstone]
@@ -75,7 +104,8 @@ class Segment:
         tombstones = self.select_tombstones(tombstones)
         if self.is_truncated(tombstones):
             return
-        reader = self._open_reader(schema)
+        is_whole = after_tick < self.first_tick and self.last_tick <= through_tick
+        reader = self._open_reader(schema, needs_ticks=bool(tombstones) or not is_whole)
         candidate_count = reader.select_rows(predicate, after_tick, through_tick)
         add_read_rows(min(candidate_count, self.count_rows(after_tick, through_tick)))
         read_names = add_tombstone_columns(column_names, tombstones)
@@ -101,16 +131,18 @@ class Segment:
 
     def read_chunks(self, schema: TableSchema, names: Sequence[str]) -> Iterator[tuple[pa.Table, np.ndarray]]:
         """Yield all rows and their ticks, in stored order."""
-        return self._open_reader(schema).read_chunks(names, True, limit_chunk_rows(self.row_count, len(names)))
+        reader = self._open_reader(schema, needs_ticks=True)
+        return reader.read_chunks(names, True, limit_chunk_rows(self.row_count, len(names)))
 
     def read_column(self, schema: TableSchema, name: str) -> pa.Array:
-        ((rows, _),) = self._open_reader(schema).read_chunks([name], False, self.row_count)
+        ((rows, _),) = self._open_reader(schema, needs_ticks=False).read_chunks([name], False, self.row_count)
         return rows[name].chunk(0)
 
     def read_ticks(self, schema: TableSchema) -> np.ndarray:
-        ((_, ticks),) = self._open_reader(schema).read_chunks([], True, self.row_count)
+        ((_, ticks),) = self._open_reader(schema, needs_ticks=True).read_chunks([], True, self.row_count)
         return ticks
 
-    def _open_reader(self, schema: TableSchema) -> SegmentReader | ParquetReader:
+    def _open_reader(self, schema: TableSchema, needs_ticks: bool) -> SegmentReader | ParquetReader:
+        """Without `needs_ticks`, the reader must neither filter by tick nor return ticks."""
         reader_class = SegmentReader if self.file.info.name.endswith(SEGMENT_SUFFIX) else ParquetReader
-        return reader_class(self.file, schema, self._ticks)
+        return reader_class(self.file, schema, self.read_tick_counts()[0] if needs_ticks else self._ticks)

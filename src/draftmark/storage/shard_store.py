@@ -201,13 +201,23 @@ class ShardStore:
             message = f"shard-{self.shard_id} has closed tick {self.closed_tick} on this replica, expected {tick}"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
 
+    async def prefetch_row_counts(self, after_tick: int, through_tick: int) -> None:
+        """Do in a thread the reads that `count_rows` would do on the event loop."""
+        for table_id in self._checkpoint.segments:
+            bounds = max(after_tick, self.get_dropped_tick(table_id)), through_tick
+            for segment in self._select_rows(table_id, *bounds)[0]:
+                if segment.has_unlisted_bound(bounds):
+                    with self._detect_damage():
+                        await run_disk_io(segment.count_rows, *bounds)
+
     def count_rows(self, after_tick: int, through_tick: int) -> dict[str, int]:
         """Count the retained rows in (after_tick, through_tick] of each table that has any, ignoring tombstones."""
         row_counts: Counter[str] = Counter()
         for table_id in self._checkpoint.segments.keys() | self._buffers.keys():
             retained_tick = max(after_tick, self.get_dropped_tick(table_id))
             segments, blocks = self._select_rows(table_id, retained_tick, through_tick)
-            row_counts[table_id] += sum(segment.count_rows(retained_tick, through_tick) for segment in segments)
+            with self._detect_damage():
+                row_counts[table_id] += sum(segment.count_rows(retained_tick, through_tick) for segment in segments)
             row_counts[table_id] += sum(block.row_count for block in blocks)
         return dict(+row_counts)
 
