@@ -10,6 +10,8 @@ from draftmark.backup import cluster_state, export, restore, row_ages
 from draftmark.controller.clock import ClockRecord, TickJump
 from draftmark.coordinator.records import decode_record
 from draftmark.errors import DraftmarkError
+from draftmark.gateway import ddl
+from draftmark.gateway.catalog import Catalog
 from draftmark.schema import TableOrigin, TableSchema
 from draftmark.storage import backup_rows, shard_state
 from draftmark.storage.backup_location import BackupLocation
@@ -26,6 +28,26 @@ def test_a_second_restore_reports_no_rows_and_refuses_a_table_that_lost_some(tmp
         await operator.run_sql("TRUNCATE events")
         with pytest.raises(DraftmarkError, match="already exists"):
             await operator.restore_backup()
+
+    run_operator(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("limit_name", ["MAX_TABLE_COUNT", "MAX_USER_COUNT"])
+def test_a_restore_past_a_limit_creates_nothing(tmp_path, monkeypatch, limit_name):
+    async def scenario(operator):
+        await operator.run_sql("CREATE USER ann PASSWORD 'secret'")
+        await operator.write_backup()
+        for sql in ("ALTER TABLE events RENAME TO other", "DROP USER ann", "CREATE USER bob PASSWORD 'secret'"):
+            await operator.run_sql(sql)
+        await (catalog := Catalog(operator.cluster.coordinator, "")).refresh(30)
+        count = len(catalog.tables if limit_name == "MAX_TABLE_COUNT" else catalog.users)
+        monkeypatch.setattr(ddl, limit_name, count)
+        with pytest.raises(DraftmarkError, match=f"at most {count}"):
+            await operator.restore_backup()
+        assert list(await operator.read_tables()) == ["other"]
+        monkeypatch.setattr(ddl, limit_name, count + 1)
+        await operator.interrupt_restore()
+        assert [len(await operator.restore_backup()) for _ in range(2)] == [1, 0]
 
     run_operator(tmp_path, scenario)
 

@@ -398,15 +398,26 @@ def test_file_of_version_0_2_is_known_under_its_load_id_or_without_the_first_map
     run_command("load", "--load-id", load_id, name, "-", standard_input="x\n1\n", exit_code=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.3.0 recorded only a file's own key")
-@pytest.mark.parametrize(("old_value", "row_count"), [("", 2), ("01", 1)])
+WITHOUT_RESERVATION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 kept only a file's own key")
+
+
+@pytest.mark.parametrize(
+    ("type_name", "values", "row_count"),
+    [
+        ("BIGINT", ("01", "1"), 1),
+        ("BIGINT", ("1", "001"), 1),
+        ("TEXT", ("01", "1"), 2),
+        pytest.param("BIGINT", ("", "1"), 2, marks=WITHOUT_RESERVATION),
+        pytest.param("DATE", ("20270113", "2027-01-13"), 1, marks=WITHOUT_RESERVATION),
+    ],
+)
 def test_partition_value_that_version_0_3_loaded_is_known(
-    run_command, cluster, tmp_path, monkeypatch, old_value, row_count
+    run_command, cluster, tmp_path, monkeypatch, type_name, values, row_count
 ):
-    name = f"load_unreserved_{row_count}"
-    run_command("sql", f"CREATE TABLE {name} (x BIGINT, month BIGINT)")
+    name = f"load_unreserved_{type_name.lower()}_{values[0]}"
+    run_command("sql", f"CREATE TABLE {name} (x BIGINT, month {type_name})")
     monkeypatch.setattr("draftmark.cli.load.reserve_partitions", lambda *_: None)
-    for value in (old_value, "1"):
+    for value in values:
         (directory := tmp_path / f"month={value}").mkdir()
         (directory / "a.csv").write_text("x\n1\n")
         CliRunner().invoke(main, ["load", "--directory", str(cluster.directory), name, str(directory)])

@@ -500,15 +500,17 @@ def test_advice_after_a_truncation_keeps_a_batch_that_is_only_reserved(client, s
         consume_until(lambda _: False)
 
 
-@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="a new process does not know the earlier records' fields")
-def test_exclusion_of_an_optional_field_is_accepted_after_a_restart(client, table):
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_exclusion_of_an_optional_field_is_accepted_after_a_restart(client, table, is_truncated):
     for offset, value in enumerate([b'{"id": 1, "ID": 9}', b'{"id": 2}']):
+        if offset and is_truncated:
+            client.query(f"TRUNCATE {table}")
         decoder = RecordDecoder(Notation(is_uniform=False, excluded_names=frozenset({"ID"})))
         partition = Partition(client, client.get_table(table), "topic:0", decoder, None)
         partition.records.append(Message(offset=offset, value=value, timestamp=(1, 1)))
         partition.store_records(0)
         partition.release_batch()
-    assert read_ids(client, table) == [1, 2]
+    assert read_ids(client, table) == ([2] if is_truncated else [1, 2])
 
 
 def decode_times(epoch_unit, numbers):

@@ -21,6 +21,7 @@ from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import STREAMS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
+from draftmark.gateway.ddl import check_table_limit, check_user_limit
 from draftmark.gateway.users import UserRecord
 from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
 from draftmark.storage.backup_location import BackupLocation
@@ -104,13 +105,16 @@ class BackupRestorer:
         """Return by name the tables that an interrupted run has finished, which may have been changed since."""
         await self._catalog.refresh(_TIMEOUT_S)
         copies = [(table, each) for table in self._index.tables for each in _list_copies(self._catalog, table)]
-        finished = {}
+        finished, new_table_count = {}, 0
         if any(table.can_finish_copy(each, self._tick) for table, each in copies):
             finished = {each.name: each for table, each in copies if _is_finished_copy(each, table, self._tick)}
         for table in self._index.tables:
             schema = finished.get(table.schema.name) or _find_copy(self._catalog, table, self._tick)
             if schema is None or schema.is_restoring:
                 _check_name_is_free(self._catalog, table)
+            new_table_count += schema is None
+        check_table_limit(self._catalog, new_table_count)
+        check_user_limit(self._catalog, sum(user.name not in self._catalog.users for user in self._index.users))
         return finished
 
     async def _wait_for_next_tick(self) -> int:
@@ -225,6 +229,7 @@ def _plan_creation(
     if (schema := _find_copy(catalog, table, tick)) and schema.origin:
         updated = replace(schema, origin=replace(schema.origin, tick=tick, content_digest=digest))
         return {} if schema.origin.tick == tick else {get_table_key(schema.name): encode_record(updated)}
+    check_table_limit(catalog, 1)
     key_mask = source.key_mask ^ mask_change
     origin = TableOrigin(source.table_id, tick, source.key_namespace, key_mask, str(mask_change), digest)
     origin = replace(origin, has_unrecorded_files=table.has_unrecorded_files, tick_offset=tick_offset)
@@ -254,4 +259,6 @@ def _plan_rename(table: TableBackup, tick: int, finished_tick: int, catalog: Cat
 
 
 def _plan_users(users: list[UserRecord], catalog: Catalog) -> dict[str, bytes]:
-    return {USERS_PREFIX + user.name: encode_record(user) for user in users if user.name not in catalog.users}
+    writes = {USERS_PREFIX + user.name: encode_record(user) for user in users if user.name not in catalog.users}
+    check_user_limit(catalog, len(writes))
+    return writes

@@ -26,6 +26,7 @@ from draftmark.ingest.decoding.paths import list_files, parse_partitions, refuse
 from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
 from draftmark.schema import TableSchema
 
+_MAX_PADDED_WIDTH = 5
 _ADVICE = {
     ErrorCode.UNKNOWN_COLUMN: "; add it to the table, or pass --exclude-column",
     ErrorCode.IDEMPOTENCY_CONFLICT: (
@@ -45,6 +46,7 @@ class ValidatedFile:
     fingerprint: str
     file_version: tuple[int, int]
     stored_partition_values: list[object]  # Of the columns that directories name, converted and in the table's order.
+    respelled_digests: list[bytes]  # For `partition_values` with other numbers of leading zeros.
 
     @property
     def digest(self) -> bytes:
@@ -193,11 +195,36 @@ def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Pr
         except InvalidCellError as error:
             advice = "" if schema.table_id else "; if the inferred type is wrong, pass --column-type NAME=TYPE"
             raise DraftmarkError(error.code, f"{error}{advice}") from None
-        digests = file.get_added_partitions(), file.compute_digests()
+        partition_values = file.get_added_partitions()
+        respellings = _list_respellings(schema, partition_values)
+        digests = file.compute_digests(respellings)
     progress.remove_task(task)
+    respelled_digests = [digests.pop(choice) for choice in respellings]
     return ValidatedFile(
-        name, file, fingerprint.row_count, *digests, fingerprint.compute_hex_digest(), file_version, stored_values
+        name,
+        file,
+        fingerprint.row_count,
+        partition_values,
+        digests,
+        fingerprint.compute_hex_digest(),
+        file_version,
+        stored_values,
+        respelled_digests,
     )
+
+
+def _list_respellings(schema: TableSchema, values: PartitionValues) -> set[PartitionValues]:
+    """Return `values` with the integers of integer columns padded to each usual width."""
+    integer_names = [column.name for column in schema.columns if pa.types.is_integer(column.arrow_type)]
+    integers = {
+        name: value.lstrip("0")
+        for name, value in values
+        if value.isdecimal() and any(are_names_alike(name, each) for each in integer_names)
+    }
+    return {
+        frozenset((name, integers[name].zfill(width) if name in integers else value) for name, value in values)
+        for width in range(1, _MAX_PADDED_WIDTH + 1)
+    } - {values}
 
 
 def find_partition_columns(schema: TableSchema, path: Path) -> list[str]:

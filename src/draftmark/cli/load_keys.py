@@ -38,8 +38,10 @@ def find_started_files(client: Client, schema: TableSchema, files: list[Validate
     numbered_keys = {file.name: _derive_numbered_keys(file, load_id) for file in files}
     value_keys = {file.name: _derive_value_key(file, load_id) for file in files if file.partition_values}
     value_key_counts = Counter(value_keys.values())
+    # Version 0.3.0 reserved no value key.
+    respelled_keys = {file.name: {derive_file_key(each, load_id) for each in file.respelled_digests} for file in files}
     keys = set(own_keys).union(value_key_counts, *other_keys.values(), *numbered_keys.values())
-    used_keys = client.find_used_keys(schema, list(keys))
+    used_keys = client.find_used_keys(schema, list(keys.union(*respelled_keys.values())))
     started_names = {name for key, name in own_keys.items() if key in used_keys}
     may_be_unrecorded = not load_id and client.has_unrecorded_files(schema)
     for file in (file for file in files if file.name not in started_names):
@@ -48,7 +50,7 @@ def find_started_files(client: Client, schema: TableSchema, files: list[Validate
                 if key in used_keys and key not in own_keys:
                     _require_null_partition(client, schema, file, choice, load_id)
             if value_key := value_keys.get(file.name):
-                if value_key_counts[value_key] > 1:
+                if value_key_counts[value_key] > 1 or respelled_keys[file.name] & used_keys:
                     raise DraftmarkError(ErrorCode.ALREADY_EXISTS, _RESPELLED_CAUSE)
                 if value_key in used_keys:  # Conflicts, unless a load of this file stopped before its first row.
                     reserve_partitions(client, schema, file, load_id)

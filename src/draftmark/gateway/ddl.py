@@ -88,13 +88,22 @@ def _plan_writes(catalog: Catalog, statement: CatalogStatement) -> Mapping[str, 
     return _plan_user_writes(catalog, statement)
 
 
+def check_table_limit(catalog: Catalog, new_count: int) -> None:
+    if new_count and len(catalog.tables) + new_count > MAX_TABLE_COUNT:
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_TABLE_COUNT} tables")
+
+
+def check_user_limit(catalog: Catalog, new_count: int) -> None:
+    if new_count and len(catalog.users) + new_count > MAX_USER_COUNT:
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_USER_COUNT} users")
+
+
 def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | AlterTable) -> dict[str, bytes | None]:
     name = statement.schema.name if isinstance(statement, CreateTable) else statement.table_name
     key, existing = get_table_key(name), catalog.tables.get(name)
     if isinstance(statement, CreateTable):
         if existing is None:
-            if len(catalog.tables) >= MAX_TABLE_COUNT:
-                raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_TABLE_COUNT} tables")
+            check_table_limit(catalog, 1)
             return {key: encode_record(replace(statement.schema, table_id=uuid.uuid4().hex[:16]))}
         if statement.if_not_exists:
             return {}
@@ -120,8 +129,7 @@ def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | Drop
             raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'user "{name}" already exists')
         if ":" in name:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "a user name cannot contain a colon")
-        if len(catalog.users) >= MAX_USER_COUNT:
-            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_USER_COUNT} users")
+        check_user_limit(catalog, 1)
         return {key: encode_record(UserRecord(name, statement.role, create_credentials(statement.password)))}
     if isinstance(statement, DropUser) and (user or statement.if_exists):
         return {key: None}

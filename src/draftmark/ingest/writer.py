@@ -181,7 +181,8 @@ class BatchWriter:
             command = OpenBatch(batch_key, bytes(DIGEST_BYTES), routing, False, 0, schema.table_id, False)
             result = await self._dispatcher.submit_command(shard_id, command)
             if isinstance(result, BatchFinished):
-                return not 0 < result.first_tick <= schema.truncated_tick
+                is_truncated = 0 < result.first_tick <= schema.truncated_tick
+                return not is_truncated or idempotency_key.startswith(STREAM_KEY_PREFIX)
             return isinstance(result, BatchOpened)
 
         try:

@@ -27,13 +27,18 @@ logger = logging.getLogger(__name__)
 class RecordDecoder:
     notation: Notation
     convert_to_json: Callable[[bytes], bytes] | None = None
-    _found_names: set[str] = dataclasses.field(default_factory=set, init=False)  # Of `notation.excluded_names`.
+    found_names: set[str] = dataclasses.field(default_factory=set, init=False)  # Of `notation.excluded_names`.
     _reported_names: set[str] = dataclasses.field(default_factory=set, init=False)
     _similar_kept_names: dict[str, str] = dataclasses.field(default_factory=dict, init=False)
+    recorded_names: set[str] = dataclasses.field(default_factory=set, init=False)  # Those that the table has recorded.
+
+    def list_ambiguous_names(self) -> set[str]:
+        """Return the excluded names that `check_exclusions` would refuse."""
+        return self._similar_kept_names.keys() - self.found_names
 
     def check_exclusions(self) -> None:
         """Report each excluded name that no value had so far. Refuse one that may mean a field that would be stored."""
-        for name in self.notation.excluded_names - self._found_names:
+        for name in self.notation.excluded_names - self.found_names:
             if field_name := self._similar_kept_names.get(name):
                 message = f'--exclude-column: no record has a field "{name}"; to exclude "{field_name}", spell it so'
                 raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
@@ -70,7 +75,7 @@ class RecordDecoder:
                 tables = convert_blocks(
                     schema, lambda: read_ndjson(lambda: pa.BufferReader(body), schema, notation), notation, list
                 )
-            self._found_names.update(notation.found_excluded_names)
+            self.found_names.update(notation.found_excluded_names)
             self._similar_kept_names.update(notation.similar_kept_names)
         if sum(map(len, tables)) != len(values):
             raise make_input_error("the value is not one JSON object")

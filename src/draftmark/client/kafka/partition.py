@@ -133,7 +133,7 @@ class Partition:
             message = f"offset {records[index].offset()}: {cause}; pass --dead-letter-topic to continue"
             raise DraftmarkError(ErrorCode.INVALID_ROW, message)
         if high_offset is not None:
-            self._decoder.check_exclusions()
+            self._check_exclusions()
             end_offset = records[-1].offset() + 1
             self._change_position(
                 StreamPosition(
@@ -158,6 +158,20 @@ class Partition:
                     "the bad records of this batch",
                 ) from None
         self._is_batch_stored = True
+
+    def _check_exclusions(self) -> None:
+        """An empty batch records each excluded field that a record has had, for later and other consumers."""
+        decoder, topic_prefix = self._decoder, self._stream_name.rpartition(":")[0]
+        names = decoder.notation.excluded_names - decoder.recorded_names
+        keys = {derive_batch_key(f"{topic_prefix}:excluded:{name!a}", 0): name for name in names}
+        unknown_keys = [key for key, name in keys.items() if name in decoder.list_ambiguous_names()]
+        for key in self._client.find_used_keys(self.schema, unknown_keys):
+            decoder.found_names.add(keys[key])
+        for key, name in keys.items():
+            if name in decoder.found_names:
+                list(self._client.insert_parts(self.schema, [], key, parallelism=1))
+                decoder.recorded_names.add(name)
+        decoder.check_exclusions()
 
     def _change_position(self, position: StreamPosition) -> None:
         position = replace(position, changed_at_ms=time.time_ns() // 1_000_000, topic_id=self._topic_id)
