@@ -12,8 +12,8 @@ Two runs with broker outages, kills and pauses then stored each of 6,270 and 9,2
 
 **Cost.** Without a controller, SIGTERM can take about 30 s. An unlisted permanent error is logged repeatedly and does not end the process.
 
-**Open.** After a restart, `--exclude-column ID` is refused while the records have only `id`: a new process cannot tell an optional field from a
-typo, and accepting a typo would store the field. Under `--epoch-unit`, the majority of a batch decides whether `20270113` is bad. Refusing
-each such record would also refuse valid times of 1975 and 1976 in milliseconds.
+After a restart, `--exclude-column ID` was also refused while the records had only `id`: a new process could not tell an optional field from a
+typo. An empty batch under a key of the stream now records each excluded field that a record has had, at one request per field and process.
+Like the stream's position, it outlives `TRUNCATE`. The same test found that [a value could depend on its batch](bug-value-depends-on-batch.md).
 
 **Test.** The tests from `test_other_partitions_are_stored_while_the_controller_is_replaced` on, in `tests/client/test_consume.py`.

@@ -28,21 +28,29 @@ cores; no limit was enforced.
 The key limit follows the host's memory, so the last two tables take more only where there is more. The gateway peaked at
 3,696 MiB in the last case, and at 9,265 MiB on the large host.
 
+## A shared budget
+
+Mergers never waited and reserved nothing for keys, and only tasks of 50 MB windows took a memory slot. In one process, a summary of
+2M keys took 523, 953 and 1,810 MiB for texts of 13, 36 and 120 bytes, and its merger about as much. A report on 1,000 keys still took 356 to 473.
+
+Each merger, summary and report now reserves its expected peak from one budget per node. One strict budget would deadlock: mergers
+on two nodes could each hold what the other's reports need. So a task waits only while another task of its own queue runs, and mergers
+have other queues than the tasks that they await. That also keeps first-level jobs from waiting for long ones.
+
+Eight tables of 2.25M keys were loaded and optimized at once on one node that was told it had 4 GiB. Its anonymous memory peaked at
+2,834 MiB before and 2,080 after, in 156 and 143 s: one run each, on a busy machine, with no limit enforced.
+
 **Still open.**
 
-- No budget covers the sum of mergers, reports and deltas, and a merger reserves nothing for its keys. The key limit is that
-  of the controller's host, and a rebuild does not know its keys in advance. Making first-level tasks wait for memory was
-  rejected, as a long job would then stop them.
+- Each queue can run one task past the budget, so the table of 150 columns, whose peak is one job's, gains nothing. Deltas and the
+  combining of partitions reserve nothing, and keys of over 64 bytes take more than their reservation.
+- A rebuild does not know its keys. It reserves for the default limit, but a new group column can have more.
 - A Parquet segment of an old version, and one unflushed block, are still decoded whole.
-- A shard's manifest has 16 bytes for each tick in which a table got rows: 0.7 MB a day at a tick every 2 s, until retention
-  drops them. The counts cannot be merged, since any tick can bound a window or an `as_of`. They belong in the segment files,
-  which needs a new format and was not attempted.
 
 **Cost.** A table with over 1 GB of distinct long group values, or 370 MB on a host of 4 GiB, is coarsened. A host with little
-free memory makes more passes over a large report.
+free memory makes more passes over a large report. Past the budget, the jobs of a queue run one at a time.
 
 **Tests.** `tests/controller/test_host_memory.py`, `tests/views/test_training_memory.py`,
 `test_report_allocates_the_sums_of_one_slice_at_a_time`, `test_chunks_of_a_widened_table_are_bounded_in_bytes`,
 `test_purge_decodes_the_columns_of_its_condition_in_chunks` and
-`test_long_group_values_count_toward_the_key_limit_by_their_bytes`. The merger's reservation and the manifest each have an
-expected failure.
+`test_long_group_values_count_toward_the_key_limit_by_their_bytes`.

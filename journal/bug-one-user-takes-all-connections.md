@@ -15,11 +15,17 @@ unauthenticated one of the address that has the most. A shorter timeout would no
 On a real gateway, the administrator was refused beside 9,000 idle HTTP connections, 9,000 of one user, or 4,600 idle
 PostgreSQL connections, and now is served. So is a sign-in behind 1,500 wrong passwords of five other users.
 
-**Cost.** One user has at most 3,584 sessions and 7,168 HTTP connections on a gateway. Two users together can still fill a
-limit, and wrong passwords can still delay the first HTTP sign-in of the user that they name.
+Two users together could still exclude the admin, and wrong passwords could fill the queue of the user that they named. An admin
+now gets 32 HTTP connections and 16 sessions beyond a full limit, and each address's first pending check of a user has a queue of
+its own. A real gateway served the admin on both ports beside two users' connections, and a sign-in behind 1,500 wrong passwords
+of the same user from another address.
 
-**Tests.** Those on unauthenticated connections, handshakes and one user's connections in
+**Cost.** One user has at most 3,584 sessions and 7,168 HTTP connections on a gateway. A full PostgreSQL port refuses only after the
+password check. Two users can still exclude a third: reserving a connection for each of 10,000 users would exceed the limit itself.
+Wrong passwords from the user's own address, as behind a proxy, cannot be told from the right one before they are checked.
+
+**Tests.** Those on unauthenticated connections, handshakes, one user's connections and the admin in
 `tests/gateway/test_http_limits.py` and `tests/postgres/test_session.py`, and
-`test_wrong_passwords_of_many_users_do_not_exclude_another` in `tests/gateway/test_catalog.py`.
+those on wrong passwords in `tests/gateway/test_catalog.py`.
 
 **Independent test.** One user at one address held 1,800 connections on each port without a refusal.

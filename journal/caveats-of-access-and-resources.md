@@ -18,9 +18,8 @@ The IDs are those of the list of 0.3.0's promises. Entries without a figure or a
   loses only a result that it can request again. A cancel request at another gateway matches no session.
   [One user no longer fills the limits](bug-one-user-fills-limits.md). The latencies were not measured again.
 - **X49, memory.** Of four simultaneous CSV batches of 500 MiB, one was stored and three got 429; the gateway and the node each
-  peaked at 1.7 GiB. **The model budget can still be exceeded**, by keys or by retraining. Mapped files can be evicted, but the
-  arrays derived from them cannot, so a gateway can run out of memory. The [key limit](bug-node-memory.md), now in bytes,
-  bounds one table. Coarsening or refusing a table because of the others' keys would break R17, and was not attempted.
+  peaked at 1.7 GiB. The [keys of all tables](bug-keys-of-many-tables.md) now follow the model budget. Retraining still
+  holds two sets of models, since the old ones must answer until then (S8).
 - **X50, exits.** They lose nothing. A node whose write or fsync fails cannot know what the disk holds, so it exits and its
   peers take over. `draftmark cluster up` restarts a local cluster's processes. `consume` and `load` exit with an error,
   and a rerun resumes from the stored positions and keys.

@@ -1,0 +1,22 @@
+# The keys of many tables could exhaust a gateway
+
+**Found by** a reading of the caveats (X49).
+
+**Symptom.** Each table could have 8 million keys, whatever `model_budget_bytes` said. Eight tables of 1.25M keys left a gateway with
+640 MiB of anonymous memory, beside the mapped files.
+
+**Cause.** A window lists every key even past its byte limit, and only one table's keys had a limit.
+
+**Fix.** Past one key per 400 bytes of the budget, the controller omits the group columns with the most values, as the limit of one table
+does. Under a budget of 1 GB, six of those eight tables were coarsened, and the gateway ended at 374 MiB. Its peak fell only from 1,645 to
+1,450, since the load of 8 s was over before the new models were built. One run each.
+
+An equal share per table was rejected: all tables above it would lose their columns at once, find the budget empty and regain them.
+So one table is restored at a time, only while no model is being rebuilt, and only if its keys fit after growing with its rows. Otherwise a
+table of identifiers could return with many times the keys that it had.
+
+**Cost.** A table can be coarsened because others grew, as its windows could already be shrunk. No training state causes that, so R17 holds.
+A table whose keys have stopped growing stays coarsened for longer than needed; raising `max_table_key_count` restores it. The 400 bytes are
+an estimate, which long keys in many windows exceed.
+
+**Tests.** The two after `test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised` in `tests/views/test_isolation.py`.
