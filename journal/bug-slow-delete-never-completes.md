@@ -12,6 +12,7 @@ not be cancelled.
 evaluates the condition once per segment instead of twice.
 
 **Cost.** None measured. That `DELETE` completes in 244 s on a busy machine. Until the purge, every scan evaluates its
-condition too, so an exact count and a second `DELETE` each passed their 60 s.
+condition too, so an exact count and a second `DELETE` each passed their 60 s. A cached mask per segment would avoid that, but
+the readers return no row positions to index it with; that was not attempted, and `test_scans_before_the_purge_evaluate_a_deletion_once` is expected to fail.
 
 **Test.** `test_deletion_completes_however_long_a_shard_counts` in `tests/views/test_table_failures.py`.

@@ -34,6 +34,9 @@ CONDITIONS = [
     "$1 IN (SELECT created FROM typed_lanes)",
     "created > ($1 || '-01')::date AND created < ('2027-' || $2 || '-' || $3)::timestamp",
     "date_bin($1, created::date, $2) > now()",
+    "width_bucket(weight, $1::int, $2::int, 9) = 1",
+    "weight > 1 / ($1 - 1)",
+    "weight > 1 / ($1::float8 - $2)",
 ]
 STATEMENTS = [
     *(f"{verb} FROM Typed_Shipments WHERE {each}" for verb in ("SELECT count(*)", "DELETE") for each in CONDITIONS),
@@ -49,10 +52,7 @@ STATEMENTS = [
     "SELECT relname FROM pg_class WHERE oid = ANY($1::oid[]) LIMIT $2",
     "SELECT count(*) FROM pg_class WHERE $1 OR NOT $2 OR oid::int8 = $3 HAVING count(*) > $4",
     "SELECT version(), $1 + 1",
-    *(
-        pytest.param(f"SELECT count(*) FROM typed_shipments WHERE {each}", marks=pytest.mark.xfail(strict=True))
-        for each in ("created - $1 > $2", "width_bucket(weight, $1::int, $2::int, 9) = 1")
-    ),
+    pytest.param("SELECT count(*) FROM typed_shipments WHERE created - $1 > $2", marks=pytest.mark.xfail(strict=True)),
 ]
 
 
@@ -66,8 +66,8 @@ def connections(databases):
         yield databases.actual, databases.expected
 
 
-def describe_parameters(connection, sql):
-    connection.pgconn.prepare(b"", sql.encode())
+def describe_parameters(connection, sql, oids=None):
+    connection.pgconn.prepare(b"", sql.encode(), oids)
     result = connection.pgconn.describe_prepared(b"")
     assert not result.error_message
     return list(map(result.param_type, range(result.nparams)))
@@ -77,3 +77,8 @@ def describe_parameters(connection, sql):
 def test_parameters_have_the_types_of_postgres(connections, sql):
     actual, expected = (describe_parameters(connection, sql) for connection in connections)
     assert actual == expected
+
+
+def test_parameter_of_a_given_type_is_described_although_one_is_no_valid_value(connections):
+    sql = "SELECT count(*) FROM typed_shipments WHERE weight > 1 / ($1 - 1)"
+    assert [describe_parameters(connection, sql, [23]) for connection in connections] == [[23], [23]]

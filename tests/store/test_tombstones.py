@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX
 from draftmark.sql.aggregation import And, RangeCondition, TextCondition
-from draftmark.storage import checkpoints, compaction, purging
+from draftmark.storage import checkpoints, compaction, purging, segments
 from draftmark.storage.checkpoints import open_checkpoint
 from draftmark.storage.commands import (
     AddTombstone,
@@ -249,6 +249,21 @@ def test_purge_with_a_slow_condition_continues_in_later_checkpoints(tmp_path, mo
             assert clock.monotonic() - start_s < 2 * checkpoints.MAX_PURGE_DURATION_S
     assert not store.is_purging
     assert read_all_rows(store, schema) == normalize_rows([rows]).filter(~pc.field("lane").isin(["lane-1", "lane-2"]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="scans keep no mask of the deleted rows")
+def test_scans_before_the_purge_evaluate_a_deletion_once(tmp_path, monkeypatch):
+    store, schema, row_counts = open_store(tmp_path), replace(SCHEMA, deletion_count=1), []
+    write_segment(store, generate_rows(0, 100))
+    apply_command(store, AddTombstone(schema, 0, store.closed_tick, TextCondition("lane", "in", ("lane-1",))))
+    asyncio.run(store.checkpoint())
+    store, find_live_rows = open_store(tmp_path), segments.find_live_rows
+    monkeypatch.setattr(
+        segments, "find_live_rows", lambda *each: row_counts.append(len(each[1])) or find_live_rows(*each)
+    )
+    for _ in range(2):
+        read_all_rows(store, schema)
+    assert sum(row_counts) == 100
 
 
 def test_purge_decodes_the_columns_of_its_condition_in_chunks(tmp_path, monkeypatch):

@@ -90,7 +90,19 @@ class Executor:
 
     async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
         """Return the parameter types and the result columns."""
-        sql, parameters = await self.run_sql_work(partial(bind_placeholders, statement, oids), len(oids))
+        try:
+            return await self._describe_with_samples(statement, oids, has_distinct_numbers=False)
+        except DraftmarkError as error:
+            if oids and not error.retryable:  # The sample values may be the cause, as in 1 / ($1 - 1).
+                with suppress(DraftmarkError):
+                    return await self._describe_with_samples(statement, oids, has_distinct_numbers=True)
+            raise
+
+    async def _describe_with_samples(
+        self, statement: Statement, oids: list[int], has_distinct_numbers: bool
+    ) -> tuple[list[int], list[ResultColumn]]:
+        bind = partial(bind_placeholders, statement, oids, has_distinct_numbers)
+        sql, parameters = await self.run_sql_work(bind, len(oids))
         describe = partial(
             self._gateway.describe_statement, sql, self._settings.request.time_zone, self._backend.user, parameters
         )

@@ -21,13 +21,20 @@ _RESULT_OIDS: dict[type, int] = {exp.Count: Oid.INT8, exp.CurrentTimestamp: Oid.
 _COMPARISONS = (exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE)
 
 
-def bind_placeholders(statement: Statement, oids: Sequence[int]) -> tuple[str, dict[str, UntypedParameter]]:
-    """Return the SQL to describe, and the parameters that it still has. A text is bound as a string literal."""
-    literals, parameters = list(map(format_placeholder, oids)), {}
+def bind_placeholders(
+    statement: Statement, oids: Sequence[int], has_distinct_numbers: bool = False
+) -> tuple[str, dict[str, UntypedParameter]]:
+    """Return the SQL to describe, and the parameters that it still has. A text is bound as a string literal.
+
+    Every number is 1, or with `has_distinct_numbers` they ascend from 2.
+    """
+    numbers = [str(index + 2) if has_distinct_numbers else None for index in range(len(oids))]
+    literals, parameters = list(map(format_placeholder, oids, numbers)), {}
     for index in set(statement.parameter_indices):
         if literals[index] == "NULL":
             literals[index] = f"${index + 1}"
-            parameters[str(index + 1)] = UntypedParameter(SAMPLE_TEXTS[SqlType.TEXT])
+            parameters[str(index + 1)] = parameter = UntypedParameter(SAMPLE_TEXTS[SqlType.TEXT])
+            parameter.number_text = numbers[index]
     return statement.bind_parameters(literals), parameters
 
 

@@ -50,10 +50,12 @@ def _collect_literals(literals: Iterable[str]) -> list[str]:
     return collected
 
 
-def format_placeholder(oid: int) -> str:
+def format_placeholder(oid: int, number_text: str | None = None) -> str:
     """Return a literal with which a statement has the same result columns as with a parameter of type `oid`."""
     if oid in ELEMENT_OIDS:
         return f"ARRAY[{format_placeholder(ELEMENT_OIDS[oid])}]"
+    if number_text and oid in _NUMBER_OIDS:
+        return _format_literal(number_text, oid)
     return _format_literal(_SAMPLE_VALUES[oid], oid) if oid in _SAMPLE_VALUES else "NULL"
 
 

@@ -38,12 +38,14 @@ class UntypedParameter(str):
     type = SqlType.UNKNOWN
     is_array = False
     sample_text: str | None = None  # Replaces the value of its type in SAMPLE_TEXTS.
+    number_text: str | None = None  # The same, but only if its type is a number.
 
     def resolve_type(self, sql_type: SqlType) -> str:
         """Return the text of a value to plan with. As in PostgreSQL, the first cast decides the type."""
         if self.type is SqlType.UNKNOWN:
             self.type = SqlType.NUMERIC if sql_type is SqlType.WIDE_INTEGER else sql_type
-        return self.sample_text or (self if sql_type is SqlType.TEXT else SAMPLE_TEXTS[sql_type])
+        number_text = self.number_text if sql_type in NUMBER_TYPES else None
+        return self.sample_text or number_text or (self if sql_type is SqlType.TEXT else SAMPLE_TEXTS[sql_type])
 
 
 Parameters = Mapping[str, UntypedParameter] | None  # By the digits of their placeholders.
