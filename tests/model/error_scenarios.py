@@ -71,7 +71,7 @@ class ScenarioTable:
 
     def format_periods(self, condition, hour_count, key="account"):
         """Return a query for each aligned period, which cuts no time bucket of a large key."""
-        ranges = [format_hours(first, hour_count) for first in range(0, 24, hour_count)]
+        ranges = [format_hours(first, hour_count) for first in np.arange(0, 24, hour_count)]
         return [format_query("value", time_range, condition, key=key) for time_range in ranges]
 
     def encode_filters(self):
@@ -504,3 +504,19 @@ def cause_unexpected_rows(table):
     table.y = np.where(table.noise < 0.003, table.y, table.x)
     add_distracting_columns(table)
     return table.format_queries("x > 0.3 + {0} / 10 AND y < 0.2 + {1} / 10")
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_sum_drift(table):
+    table.accounts //= 10
+    table.x = np.floor(200 * table.x)
+    table.values += 30 * (table.x == 90) * (table.hours // 6 == 1)
+    return [sql for bound in (89.5, 90.5) for sql in table.format_periods(f"x < {bound}", 6)]
+
+
+@register_scenario()
+def cause_interaction_drift(table):
+    table.x, signs = table.x.round(), table.hours * 2 // 1 % 2 * 2 - 1
+    table.y = 1.0 * (table.y < 0.5 + 0.08 * signs * (2 * table.x - 1))
+    add_distracting_columns(table)
+    return table.format_periods("x = 1 AND y = 1", 0.5, None)

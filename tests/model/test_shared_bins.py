@@ -6,8 +6,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.model.model_set import ModelSet
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, train_model
 
 ROW_COUNT = 1_500_000
 
@@ -28,13 +29,34 @@ def build_table():
     return LocalTable.build_in_state("settled", *infer_table(columns, "lane", "carrier"))
 
 
+def measure_coverage(table, condition, key):
+    sql = f"SELECT {key}, SUM(cost) AS v FROM events WHERE {condition} GROUP BY 1 ORDER BY 1"
+    answer, expected = table.answer_from_models(sql).table, table.answer_from_rows(sql).table["v"].to_numpy()
+    return np.mean((answer["v_low"].to_numpy() - 1 <= expected) & (expected <= answer["v_high"].to_numpy() + 1))
+
+
 @pytest.mark.parametrize("key", ["date_trunc('day', ts)", "lane", "status"])
 @pytest.mark.parametrize(
     "condition",
     ["carrier <> '250'", "carrier NOT LIKE '25_'", "customer <> '200'", "carrier <> '250' AND customer <> '200'"],
 )
 def test_excluded_rare_value_takes_its_own_sum_along(condition, key):
-    table = build_table()
-    sql = f"SELECT {key}, SUM(cost) AS v FROM events WHERE {condition} GROUP BY 1 ORDER BY 1"
-    answer, expected = table.answer_from_models(sql).table, table.answer_from_rows(sql).table["v"].to_numpy()
-    assert np.mean((answer["v_low"].to_numpy() - 1 <= expected) & (expected <= answer["v_high"].to_numpy() + 1)) >= 0.9
+    assert measure_coverage(build_table(), condition, key) >= 0.9
+
+
+def test_excluded_key_without_sums_takes_its_own_sum_along():
+    random, row_count = np.random.default_rng(1), 600_000
+    carriers, lanes = draw_zipf(random, 20_000, row_count, 0.4), draw_zipf(random, 30, row_count)
+    columns = {
+        "ts": pa.array(START_US + random.integers(0, 720 * HOUR_US, row_count), pa.timestamp("us")),
+        "lane": encode_text(lanes),
+        "carrier": encode_text(carriers),
+        "cost": np.where(carriers == 19_000, 200, 1) * random.lognormal(5, 0.6, row_count),
+    }
+    schema, rows = infer_table(
+        columns | {f"x{index}": random.random(row_count) for index in range(8)}, "lane", "carrier"
+    )
+    table = LocalTable(schema, rows, ModelSet(schema, [model := train_model(schema, rows, shard_count=40)]))
+    assert model.get_shared_bins("carrier").unsummed_counts[model.dictionaries["carrier"].index("19000").as_py()]
+    for key in ("date_trunc('day', ts)", "lane"):
+        assert measure_coverage(table, "carrier <> '19000'", key) >= 0.9

@@ -57,8 +57,11 @@ def find_wrong_selection(query, listed_keys, true_rows):
     return None
 
 
-def find_false_claims(query, answer, exact_table):
-    """Return an example of each kind of false claim. `exact_table` has the groups before HAVING and LIMIT."""
+def find_false_claims(query, answer, exact_table, tied_rows=()):
+    """Return an example of each kind of false claim. `exact_table` has the groups before HAVING and LIMIT.
+
+    `tied_rows` are from `list_tied_rows`. A cell that they change by more than its tolerance has no true value.
+    """
     rows, true_rows, examples = index_rows(answer.table), index_rows(exact_table), {}
     is_certified = answer.max_relative_error <= MAX_ERROR
     if len(rows) < len(answer.table) and len(true_rows) == len(exact_table):
@@ -79,6 +82,9 @@ def find_false_claims(query, answer, exact_table):
             continue
         for name, claim, tolerance in zip(names, claims, tolerances, strict=True):
             cell, truth = (row[name], row[f"{name}_low"], row[f"{name}_high"]), true_rows[key][name]
+            other_truths = [each[key][name] for each in tied_rows if key in each]
+            if any(find_false_claim((other,) * 3, truth, "", False, tolerance) for other in other_truths):
+                continue
             if kind := find_false_claim(cell, truth, claim, is_certified, tolerance):
                 examples[kind] = f"{name} of {key} is {cell[0]} [{cell[1]}, {cell[2]}] for {truth}"
     return examples

@@ -19,6 +19,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.estimates import is_pruning_valid, replace_groups, take_groups
 from draftmark.sql.aggregation import ColumnKey
 from tests.sweep.claims import MAX_ERROR, find_false_claims
+from tests.sweep.float_ties import list_tied_rows
 from tests.sweep.queries import QueryGenerator
 from tests.sweep.states import iterate_states
 from tests.sweep.tables import RandomTable
@@ -50,8 +51,9 @@ class RefiningSource(AggregateSource):
 
 def compare_modes(view, query, mode):
     """Return the outcome, and an example of each kind of failure."""
+    exact_sql = replace(query, having=(), top=()).sql
     try:
-        exact_table = view.answer_from_rows(replace(query, having=(), top=()).sql, query.time_zone).table
+        exact_table = view.answer_from_rows(exact_sql, query.time_zone).table
     except DraftmarkError:
         return "invalid", {}
     if len(exact_table) > MAX_GROUP_COUNT:
@@ -63,7 +65,9 @@ def compare_modes(view, query, mode):
         return "refused", {} if error.code in REFUSAL_CODES else {"error that a scan does not have": str(error)}
     if len(answer.table) > MAX_GROUP_COUNT:
         return "too large", {}
-    return "checked", find_false_claims(query, answer, exact_table)
+    if examples := find_false_claims(query, answer, exact_table):
+        examples = find_false_claims(query, answer, exact_table, list_tied_rows(view, exact_sql, query.time_zone))
+    return "checked", examples
 
 
 def check_query(view, query, mode):

@@ -4,9 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.format.model import PROFILE, SUM, TOTALS, Family, Model
+from draftmark.model.format.model import PROFILE, SUM, TOTALS, Family, Marginals, Model
 
 _MIN_ERROR_SHARE = 2e-4  # Of the passing sum. Intervals allow this much for the rounding of float16.
+_EXCESS_DEVIATION_COUNT = 3  # Of the noise in the sum of a bin.
 
 
 class SharedBins(NamedTuple):
@@ -14,7 +15,11 @@ class SharedBins(NamedTuple):
     row_counts: np.ndarray  # [code]
     bin_counts: np.ndarray  # [bin]
     magnitudes: np.ndarray  # [measure, bin]: per row, of the values' sums.
-    excesses: np.ndarray  # [measure, code]: the sum, less the rows times the bin's mean. It is 0 if it is unknown.
+    excesses: np.ndarray  # [measure, code]: the sum, less the rows times the bin's mean.
+    # Keys without sums share the remainder of their bin's sum in `excesses` by their rows, but any one may hold it.
+    unsummed_counts: np.ndarray  # [code]: the rows of such keys.
+    unsummed_totals: np.ndarray  # [bin]: the same.
+    unsummed_excesses: np.ndarray  # [measure, bin]: how far the remainder is from the other keys' mean, beyond noise.
 
     def hides_difference(self, codes: np.ndarray) -> bool:
         """Return whether the bins' means misstate a sum over `codes` by more than the error terms of cut bins allow.
@@ -23,7 +28,10 @@ class SharedBins(NamedTuple):
         """
         counts = np.bincount(self.bins.take(codes), self.row_counts.take(codes), len(self.bin_counts))
         allowed_counts = np.minimum(counts, self.bin_counts - counts) + _MIN_ERROR_SHARE * counts
-        return bool((np.abs(self.excesses.take(codes, 1).sum(1)) > self.magnitudes @ allowed_counts).any())
+        unsummed_counts = np.bincount(self.bins.take(codes), self.unsummed_counts.take(codes), len(self.bin_counts))
+        is_split = (unsummed_counts > 0) & (unsummed_counts < self.unsummed_totals)
+        errors = np.abs(self.excesses.take(codes, 1).sum(1)) + self.unsummed_excesses @ is_split
+        return bool((errors > self.magnitudes @ allowed_counts).any())
 
 
 def _read_key_totals(family: Family, weights: list[int]) -> np.ndarray:
@@ -38,6 +46,16 @@ def _read_key_totals(family: Family, weights: list[int]) -> np.ndarray:
     return totals
 
 
+def _read_bin_sums(table: Marginals, column: int, weights: list[int]) -> np.ndarray:
+    """Return [index in `weights`, bin]: the sums of the `table`'s profile in the bins of `column`."""
+    tier = table.tiers[0]
+    first, stop = table.slot_starts[tier["bin_levels"][PROFILE], column : column + 2]
+    offsets = tier["offsets"][PROFILE] + np.add.outer(
+        tier["slot_counts"][PROFILE] * np.array(weights), range(first, stop)
+    )
+    return table.slot_sums.view(np.float16).take(offsets) * table.scales[0, weights, None].astype(np.float64)
+
+
 def measure_shared_bins(model: Model, name: str) -> SharedBins | None:
     """Return None if each value of the column `name` has its own bin, or if no family has the values' sums."""
     encoding = model.structure.encoding
@@ -48,15 +66,32 @@ def measure_shared_bins(model: Model, name: str) -> SharedBins | None:
     if not (families and encoding.measure_weights) or np.bincount(bins, row_counts > 0).max() < 2:
         return None
     family = min(families, key=lambda each: len(each.marginals.row_counts))
-    totals = _read_key_totals(family, [weights[SUM] for weights in encoding.measure_weights.values()])
-    keys = np.flatnonzero(~np.isnan(totals[0]))
-    codes, key_counts, totals = family.get_codes(name, keys), family.marginals.row_counts.take(keys), totals[:, keys]
-    key_bins, bin_counts = bins.take(codes), np.bincount(bins, row_counts)
+    weights, table = [each[SUM] for each in encoding.measure_weights.values()], model.families[0].marginals
+    totals, bin_sums = _read_key_totals(family, weights), _read_bin_sums(table, column, weights)
+    codes, is_summed = family.get_codes(name, np.arange(totals.shape[1])), ~np.isnan(totals[0])
+    key_bins, key_counts, size = bins.take(codes), family.marginals.row_counts, bin_sums.shape[1]
 
-    def average_bins(sums: np.ndarray) -> np.ndarray:
-        known_counts = np.bincount(key_bins, key_counts, len(bin_counts)).clip(1)
-        return np.array([np.bincount(key_bins, each, len(bin_counts)) for each in sums]) / known_counts
+    def sum_bins(sums: np.ndarray) -> np.ndarray:
+        return np.array([np.bincount(key_bins, each, size) for each in sums])
 
-    key_excesses = totals - average_bins(totals).take(key_bins, 1) * key_counts
-    excesses = np.array([np.bincount(codes, each, len(bins)) for each in key_excesses])
-    return SharedBins(bins, row_counts, bin_counts, average_bins(np.abs(totals)), excesses)
+    totals, bin_counts = np.nan_to_num(totals), np.bincount(bins, row_counts, size)
+    summed_counts, unsummed_totals = sum_bins(key_counts * np.array([is_summed, ~is_summed]))
+    summed_sums = sum_bins(totals)
+    remainders = (bin_sums - summed_sums) * (unsummed_totals > 0)
+    totals += (remainders / unsummed_totals.clip(1)).take(key_bins, 1) * key_counts * ~is_summed
+    key_excesses = totals - (sum_bins(totals) / bin_counts.clip(1)).take(key_bins, 1) * key_counts
+    table_means = bin_sums.sum(1, keepdims=True) / bin_counts.sum()
+    expected = unsummed_totals * np.where(summed_counts > 0, summed_sums / summed_counts.clip(1), table_means)
+    columns = (model.fine_bins[encoding.column_indices[each]] for each in encoding.measure_weights)
+    row_squares = np.array([each.squares.sum() for each in columns]) / bin_counts.sum()
+    noises = np.sqrt(np.outer(row_squares, unsummed_totals + model.rounding_ratio * bin_counts))
+    return SharedBins(
+        bins,
+        row_counts,
+        bin_counts,
+        sum_bins(np.abs(totals)) / bin_counts.clip(1),
+        np.array([np.bincount(codes, each, len(bins)) for each in key_excesses]),
+        np.bincount(codes, key_counts * ~is_summed, len(bins)),
+        unsummed_totals,
+        (np.abs(remainders - expected) - _EXCESS_DEVIATION_COUNT * noises).clip(0),
+    )

@@ -93,7 +93,8 @@ def _add_odds_errors(
     slope = cell.row_count * fit.rates[COUNT] / (1 + both * (1 / only_first + 1 / only_second + 1 / neither))
     odds_ratio = both * neither / (only_first * only_second)
     shared_square = (constants.extreme_odds * slope / (1 + _EXTREME_ODDS_RATIO * min(odds_ratio, 1 / odds_ratio))) ** 2
-    key_variance = constants.key_interaction**2 * (not (weights[first - 1, SUM] or weights[second - 1, SUM]))
+    is_measured = cell.has_sums and (weights[first - 1, SUM] > 0 or weights[second - 1, SUM] > 0)
+    key_variance = constants.key_interaction**2 * (not is_measured)
     key_square = key_variance * slope**2 * max(1 - cell.key_row_count / request.grid.row_counts[0], 0)
     for aggregate, square in enumerate(compute_row_squares(fit.rates)):  # The patterns' means are unmeasured too.
         errors[VARIANCE, aggregate] += square * (1 - request.persistence) * key_square
@@ -119,10 +120,14 @@ def _compute_sensitivity(table: np.ndarray, index: int) -> float:
 
 
 @compile_inline
-def _interpolate_drift(request: Request, column: int, time_share: float) -> float:
-    """Return the family's drift variance of `column` in a period that has `time_share` of the rows."""
+def _interpolate_drift(request: Request, column: int, time_share: float, is_discrete: bool) -> float:
+    """Return the family's drift variance of `column` in a period that has `time_share` of the rows.
+
+    Toward all time, it fades as that of a trend, or if `is_discrete`, as that of independent clusters.
+    """
     variances, period_count = request.drift_variances, 1 / time_share
-    variance = variances[0, column] * min(abs(period_count - 1), 1) ** 2
+    weight = min(abs(period_count - 1), 1)
+    variance = variances[0, column] * (weight if is_discrete else weight**2)
     for level in range(1, len(variances)):
         weight = min(max(period_count / (1 << level) - 1, 0), 1)
         variance += weight * (variances[level, column] - variances[level - 1, column])
@@ -159,9 +164,12 @@ def _add_bin_errors(
         measure_edge += sensitivity**2 * (edge * abs(1 - time_share) + profile_edge * time_share)
         change = (edge - overall_edge / cell.key_row_count) ** 2
         drifted = constants.drift**2 * (edge**2 * drift + change)
-        drifted += (constants.typical_drift * edge) ** 2 * _interpolate_drift(request, columns[index], time_share)
-        if request.filters.is_discrete[index - 1]:  # The whole change of the bin may be that of one value.
-            risk = min(overall_edge / (item.cut_count + TINY), 0.25)  # The edge shows this share of the bin's change.
+        is_discrete = request.filters.is_discrete[index - 1] > 0
+        risk = min(overall_edge / (item.cut_count + TINY), 0.25)  # The edge shows this share of the bin's change.
+        typical = _interpolate_drift(request, columns[index], time_share, is_discrete)
+        # The values of a bin drift independently, so that a few of them drift further than their total does.
+        drifted += (constants.typical_drift * edge) ** 2 * (2 * typical / risk if is_discrete else typical)
+        if is_discrete:  # The whole change of the bin may be that of one value.
             other_share = max(1 - item.cut_count / cell.key_row_count, _MIN_OTHER_BIN_SHARE)
             noise = request.cluster_sizes[columns[index]] * edge * risk / cell.row_count
             drifted += constants.value_drift**2 * max(change - noise, 0) / (4 * risk * other_share**2)
@@ -182,11 +190,33 @@ def _add_bin_errors(
         square = (constants.bin_mean * item.slope) ** 2
         if columns[index] != columns[0]:
             square += (constants.bin_tilt * item.tilt) ** 2 * moved_squares[AVG_AGGREGATE]
+        square *= (edge / overall_edge) ** 2
+        if cell.has_sums and columns[index] != columns[0]:
+            square += _compute_sum_drift(request, cell, table, item, time_slice.means, index, risk)
         for aggregate in range(1, AGGREGATE_COUNT):
-            squared_biases[aggregate] += (sensitivity * edge / overall_edge) ** 2 * square
+            squared_biases[aggregate] += sensitivity**2 * square
         valid_deviation = constants.bin_nulls * edge * item.valid_deviation / overall_edge
         _add_null_errors(table[1 << index >> 1], table[-1], valid_deviation, mean, variance, squared_biases)
     return count_edge, measure_edge, offset_variance
+
+
+@compile_inline
+def _compute_sum_drift(
+    request: Request, cell: FittedCell, table: np.ndarray, item: Record, means: np.ndarray, index: int, risk: float
+) -> float:
+    """Return the squared bias per row if one value holds the whole change of the cut bins' sum from all time.
+
+    `item` is the OVERALL of filter `index` - 1, and `risk` the mean s * (1 - s) of its cut bins. A change that all the
+    key's rows share, as an offset or as a factor, is divided like the rows.
+    """
+    edge, change = means[COUNTS, index, EDGE], means[SERIES, index, EDGE]
+    offset = edge * (means[SERIES, 0, SUM] - item.key_mean)
+    scaled = select_values(abs(item.key_mean) > 0, offset * item.edge_total / (item.edges[0] * item.key_mean), 0)
+    excess = max(change - max(offset, scaled, 0), min(offset, scaled, 0) - change, 0)
+    row_variance = table[0, SQUARE] - table[0, SUM] ** 2
+    noise = request.cluster_sizes[request.filters.columns[0]] * abs(row_variance) * edge * risk / cell.row_count
+    square = max(excess**2 - SIGNIFICANT_CHI_SQUARE * noise, 0) / risk
+    return select_values(item.edges[0] > 0, request.constants.sum_drift**2 * square, 0)
 
 
 @compile_inline

@@ -37,6 +37,7 @@ class ErrorConstants(NamedTuple):
     drift: float = 0.45
     typical_drift: float = 0.5
     value_drift: float = 2.0
+    sum_drift: float = 1.0
     edge_noise: float = 1.4
     bin_drift: float = 1.0
     moved_rows: float = 0.5
@@ -61,6 +62,7 @@ class ErrorConstants(NamedTuple):
     # The sample
     mixture_check: float = 1.0
     unexpected_rows: float = 1.0
+    interaction_drift: float = 1.0
     untested: float = 3.0
     evidence: float = 1.0  # 1 or 0.
     # Groups and intervals

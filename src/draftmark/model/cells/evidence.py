@@ -18,6 +18,7 @@ _PRIORS = _SCALES**-3 / (_SCALES**-3).sum()
 _PRIOR_SQUARE = float(_PRIORS @ _SCALES**2)
 _MAX_TESTED_GROUP_COUNT = 256
 _MIN_TESTED_VARIANCE_RATIO = 1e-3
+_MIN_VARIANCE_SHARE = 1e-6  # Of the mean square. A smaller variance may be rounding error.
 _CONTRADICTION_CHI_SQUARE = 14
 _MIN_TESTED_SAMPLE_SIZE = 20
 _LARGE_SAMPLE_SIZE = 100
@@ -25,6 +26,7 @@ _OUTLIER_CHI_SQUARE = 7
 # Unexpected rows inflate the sample's variance, so a residual is also tested against the expected variance.
 _REFUTATION_CHI_SQUARE = 36
 _MIN_REFUTING_CHI_SQUARE = 4  # Against the sample's variance, so that one or two large rows refute nothing.
+_MAX_CHANCE_VARIANCE_RATIO = 4  # Of the sampled values to the model's. By Markov's inequality, larger ones are rare.
 _LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typical error is smaller.
 _AVERAGED_VARIANCE_SHARE = 0.6  # For the weight of the sample: between the least error, and at 1 the least width.
 
@@ -53,7 +55,7 @@ class _Comparison(NamedTuple):
     observed_variance: Vector
     expected_variance: Vector  # Of `residual`, if the model is right.
     size: Vector  # The expected number of sampled rows.
-    extra_variance: Vector  # Of an average whose count the sample contradicts.
+    extra_variance: Vector  # Where the sample contradicts the variance of the values, or the count of an average.
 
 
 @numba.njit(**WITHOUT_WRAPPERS)
@@ -156,20 +158,42 @@ def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Compari
     square = abs(sums[SQUARE] - center * (2 * sums[SUM] - center * sums[VALID]) - offset)
     sampled_square = abs(sampled[SQUARE] - center * (2 * sampled[SUM] - center * sampled[VALID]) - offset)
     size, observed_variance = mixture_share * sums[VALID] / weight, weight * sampled_square
+    extra_variance = _compute_variance_shortfall(group, mixture_share)
     if aggregate != AVG_AGGREGATE:
+        residual = sampled[SUM] - sums[SUM]
         sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
         sample_variance += (group.cut_count * sums[SUM] * inverse) ** 2
-        return _Comparison(sampled[SUM] - sums[SUM], sample_variance, observed_variance, weight * square, size, zero)
+        return _Comparison(residual, sample_variance, observed_variance, weight * square, size, extra_variance)
     inverse, row_square = 1 / max(sampled[VALID], weight), square / (sums[VALID] + TINY)
     excess = (sampled_count - count) ** 2 - _CONTRADICTION_CHI_SQUARE * count_variance
+    extra_variance /= (sums[VALID] + 1e-60) ** 2
     return _Comparison(
         (sampled[SUM] - center * sampled[VALID]) * inverse,
         weight * max(row_square * (sampled[VALID] + weight), sampled_square) * inverse**2 + TINY,
         observed_variance * inverse**2,
         weight * row_square * inverse,
         min(size, sampled[VALID] / weight),
-        select_values(excess > 0, row_square * excess / (sums[COUNT] + sampled[COUNT]) ** 2, 0),
+        extra_variance + select_values(excess > 0, row_square * excess / (sums[COUNT] + sampled[COUNT]) ** 2, 0),
     )
+
+
+@compile_inline
+def _compute_variance_shortfall(group: Record, mixture_share: Vector) -> Vector:
+    """Return the variance that the errors of a sum lack, if its sampled values vary far more than the model's.
+
+    Those errors are proportional to the values' deviation, which no exact sum measures.
+    """
+    sums, sampled = group.sums, group.sampled
+    mean, other_count = sums[SUM] / (sums[VALID] + TINY), (1 - mixture_share) * sums[VALID]
+    square, sampled_square = (
+        sums[SQUARE] - mean * sums[SUM],
+        sampled[SQUARE] - mean * (2 * sampled[SUM] - mean * sampled[VALID]),
+    )
+    count_ratio = min(mixture_share * sums[VALID] / max(sampled[VALID] - other_count, TINY), 1)
+    ratio = count_ratio * sampled_square / max(square, _MIN_VARIANCE_SHARE * abs(sums[SQUARE]), TINY)
+    variance = group.variances[AVG_AGGREGATE] - group.independent_variances[AVG_AGGREGATE]
+    variance = max(variance, 0) + group.biases[AVG_AGGREGATE] ** 2
+    return select_values(ratio > _MAX_CHANCE_VARIANCE_RATIO, variance * (ratio - _MAX_CHANCE_VARIANCE_RATIO), 0)
 
 
 @compile_inline

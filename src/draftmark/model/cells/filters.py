@@ -19,6 +19,7 @@ from draftmark.model.format.model import (
     Marginals,
 )
 from draftmark.model.format.packed_mixture import PackedMixture
+from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, decode_float16
 from draftmark.model.simd.pointers import add_tuple
 
@@ -113,9 +114,10 @@ def count_passing_rows(model: PackedMixture, column: int, shares: np.ndarray) ->
 def compute_range_shares(bins: FineBins, ranges: np.ndarray, unit: float = 0.0) -> np.ndarray:
     """Return the share of each fine bin in the half-open `ranges`. A range from minus infinity includes NULL.
 
-    `unit` is that of the bins' sums, or 0 if they have none.
+    `bins` must have the column's own type, since an integer spans the range up to the next one. `unit` is that of
+    their sums, or 0 if they have none.
     """
-    step, minima, maxima = float(bins.minima.dtype.kind == "i"), *(np.asarray(each, float) for each in bins[1:3])
+    step, minima, maxima = float(bins.minima.dtype.kind == "i"), *map(convert_to_floats, bins[1:3])
     return _compute_range_shares(bins.counts, minima, maxima, bins.sums, float(unit), step, ranges)
 
 
@@ -154,7 +156,8 @@ def _compute_range_shares(
                 share = length / width
                 if low < minimum or high > np.nextafter(maximum + step, np.inf):
                     if unit:
-                        mean = min(max((sums[index] / counts[index] * unit / 2 - minimum / 2) / width, 0), 1)
+                        offset = sums[index] / counts[index] * unit / 2 - minimum / 2 + step / 4
+                        mean = min(max(offset / width, 0), 1)
                         share = _correct_end_share(share, mean if low < minimum else 1 - mean, counts[index])
                     elif index in (1, len(shares) - 1):  # One stray value can stretch an outermost bin.
                         share = 0.5

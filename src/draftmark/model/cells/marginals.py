@@ -18,7 +18,8 @@ from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch, p
 from draftmark.model.simd.reductions import add_float16_rows
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
-# rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s.
+# rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s. In SERIES,
+# EDGE has the same with the bin's sum, less that at its mean of all time, in place of n.
 CERTAIN, CUT, EDGE = 1, 2, 3
 
 _NEIGHBOR_WEIGHT = 0.2
@@ -33,6 +34,8 @@ OVERALL = np.dtype(
         ("edges", "f8", 3),  # Of n * s * (1 - s), over coarse bins.
         ("uncertain", "f8", 3),  # Of the standard deviation of the passing rows, over the key's finest bins.
         ("cut_count", "f8"),  # The rows of the cut coarse bins.
+        ("edge_total", "f8"),  # As edges[0], with each bin times the key's sum per row in it.
+        ("key_mean", "f8"),  # The key's sum per row. It and `edge_total` are 0 without sums or time buckets.
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
@@ -79,10 +82,15 @@ def read_marginals(
             _add_powers(item.edges, edge, first_bin.offset)
             item.cut_count += sums[1, COUNT] * (edge > 0)
             item.drift_count += edge * first_bin.drift
+            item.edge_total += has_buckets * edge * sums[1, SUM] / sums[1, COUNT]
             is_cut = item.max_failing_count > failing_count
             if has_buckets and sums[0, COUNT]:
                 _add_slots(request, tier, key, index, (slot, next_slot - slot), is_cut, moment_count, sums, tables)
             slot = next_slot
+        if has_buckets and moment_count > SUM and item.edges[0]:
+            bins, start = _get_bins(request, tier, np.int64(PROFILE), index)
+            total = sum_slots(marginals, tier, key, filters.weights[SUM], start, start + len(bins) - 1)
+            item.key_mean = total / marginals.row_counts[key]
 
 
 @compile_inline
@@ -152,6 +160,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 def clear_overall(overall: Record) -> None:
     overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = overall.cut_count = 0
     overall.max_passing_count = overall.max_failing_count = overall.valid_deviation = 0
+    overall.edge_total = overall.key_mean = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
 
@@ -213,6 +222,10 @@ def _add_slots(
             add_float16_rows(table[moment][first:stop], mean * scale, source, *rows)
         source = values[locate_values(tier, SERIES, key, weight, slot) + first :]
         add_float16_rows(table[moment][first:stop], ratio * scales[weight], source, *rows)
+        if moment == SUM and share < 1:
+            risk, counts = share * (1 - share), values[locate_values(tier, SERIES, key, 0, slot) + first :]
+            add_float16_rows(table[EDGE][first:stop], risk * scales[weight], source, *rows)
+            add_float16_rows(table[EDGE][first:stop], -risk * total / sums[1, COUNT] * scale, counts, *rows)
 
 
 @compile_inline

@@ -9,6 +9,7 @@ from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, Conditions, Factors, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
+from draftmark.model.cells.interaction_drift import measure_interaction_drift
 from draftmark.model.cells.request import Request, SharedErrors
 from draftmark.model.cells.scaling import scale_keys
 from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variance
@@ -123,12 +124,15 @@ def add_cells(
         errors = check_mixture(model, part.conditions, part.mask, measure, whole[0, 0], constants)
         count_variance, mean_variance = count_variance + errors[0], mean_variance + errors[1]
         request.shared_errors.unexpected_share, request.shared_errors.unexpected_mean = errors[2:]
+    drift_variance = constants.interaction_drift**2 * measure_interaction_drift(model, part.conditions, time_share)
+    count_variance += drift_variance / (passing[COUNT] ** 2 + drift_variance + TINY)
     fine_bin_variance = 0.0
     for time_group in range(len(count_variances)):
         time_variance = compute_time_variance(time_groups, time_group, constants)
         count_variances[time_group] = count_variance + time_variance
     for index in range(len(cuts)):
-        fine_bin_variance += cuts[index, FINE_BIN_DEVIATION] ** 2
+        if not model.columns[columns[index + 1]].has_exact_values:
+            fine_bin_variance += cuts[index, FINE_BIN_DEVIATION] ** 2
     request.marginals, request.component_weights = family.marginals, family.component_weights
     request.exact_totals, request.time_groups = family.exact_totals, time_groups
     request.shared_errors.mean_variance, request.shared_errors.fine_bin_variance = mean_variance, fine_bin_variance

@@ -40,6 +40,7 @@ MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the m
 
 _MAX_TARGETED_BUCKET_COUNT = 4
 SIGNIFICANT_CHI_SQUARE, _SPIKE_CHI_SQUARE = 4, 6  # The second is beyond the first.
+_MIN_NEIGHBOR_SHARE = 0.25  # Of a bucket's rows.
 _FLOAT32_ERROR = 3e-7
 
 
@@ -124,9 +125,12 @@ def _compute_trend_variance(
     `sums` ends with the last bucket. A negative `row_variance` stands for that of a proportion, times its magnitude.
     """
     count, total, square, min_noise = widen_value(counts[bucket]) + TINY, widen_value(sums[bucket]), 0.0, np.inf
-    for neighbor in (bucket - 1, bucket + 1):
+    for neighbor in (bucket - 1, bucket + 1, bucket - 2, bucket + 2):
         if 0 <= neighbor < len(sums):
             other_count, other_total = widen_value(counts[neighbor]), widen_value(sums[neighbor])
+            if abs(neighbor - bucket) == 2:  # The noise of a far smaller bucket in between would hide a change.
+                is_hidden = widen_value(counts[(bucket + neighbor) // 2]) < _MIN_NEIGHBOR_SHARE * count
+                other_count = select_values(is_hidden, other_count, 0)
             pooled = (total + other_total) / (count + other_count)
             variance = select_values(row_variance >= 0, row_variance, abs(row_variance * pooled * (1 - pooled)))
             noise, difference = variance * (1 / count + 1 / other_count), total / count - other_total / other_count
@@ -484,11 +488,12 @@ def _sum_series(
     means, variances, cut_rows = time_slice.means[SERIES, index], time_slice.cut_variances[SERIES, index], 0.0
     for moment in range(SQUARE):
         means[moment] = variances[moment] = 0
+    means[EDGE] = 0
     for position in range(length):
         bucket = time_slice.buckets[position]
         count = np.float64(tables[0, COUNT, bucket])
         share = time_slice.row_counts[position] / count
-        for moment in range(SQUARE):
+        for moment in range(MOMENT_COUNT if index else SQUARE):
             means[moment] += share / row_count * table[moment, bucket]
         if share >= WHOLE_SHARE:
             continue

@@ -20,6 +20,7 @@ class PackedColumn(NamedTuple):
     row_moments: np.ndarray  # float32 [fine bin, moment]: the means. Without a measure, only those of NULL.
     sampled_bins: np.ndarray  # The bytes of the sampled rows' fine bins.
     item_size: int  # Of one of those.
+    has_exact_values: int  # Whether the sample has the values too.
 
 
 class PackedFamily(NamedTuple):
@@ -111,4 +112,5 @@ def _pack_column(model: Model, index: int) -> PackedColumn:
         row_moments.astype(np.float32),
         sampled_bins.view(np.uint8),
         sampled_bins.itemsize,
+        int(column.name in model.sample.exact_values),
     )

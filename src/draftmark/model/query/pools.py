@@ -25,6 +25,7 @@ from draftmark.model.weights import COUNT_WEIGHT, NEGATIVE, NOT_NULL, ONE, POSIT
 from draftmark.query_budget import ByteScope, charge_bytes
 
 _TAIL_VARIANCE_MARGIN = 1.5  # The number of sampled rare rows is skewed.
+_TAIL_POINT_COUNT = 10  # A group's own points measure the variance of any values of which it expects more.
 
 
 class _Kind(NamedTuple):
@@ -182,28 +183,37 @@ class WindowPool(SamplePool):
         self._plan = plan
 
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
-        name = operand.column if self._plan.is_biased and not operand.counts_values else None
+        name = None if operand.counts_values else operand.column
         previous = (groups["sums"][..., VALID].copy(), groups["variances"].copy()) if name else None
         super().add_estimates(table, operand, groups)
         if name and previous:  # Rare values have unusual sums, and a group's sampled rows may include none of them.
             counts, variances = groups["sums"][..., VALID] - previous[0], groups["variances"] - previous[1]
-            shortfalls = (counts[..., None] * self._measure_row_variance(name, operand.unit) - variances).clip(0)
+            shortfalls = (self._measure_tail_variances(name, operand.unit, counts)[..., None] - variances).clip(0)
             for field in ("variances", "independent_variances"):
                 groups[field][..., SUM_AGGREGATE:] += shortfalls[..., SUM_AGGREGATE:]
         self._plan.sample.add_bin_biases(table, operand, groups, bool(self._plan.unresolved_columns))
 
-    def _measure_row_variance(self, name: str, unit: float) -> float:
-        """Return the sampling variance of a sum per row, from the exact bins that pass the column's own filter."""
+    def _measure_tail_variances(self, name: str, unit: float, value_counts: np.ndarray) -> np.ndarray:
+        """Return the sampling variance that the column's most extreme values give to sums of `value_counts` values.
+
+        It comes from the exact bins that pass the column's own filter.
+        """
         mixture = self._plan.model.mixture
         if (column := mixture.structure.encoding.column_indices.get(name)) is None:
-            return 0.0
+            return np.zeros_like(value_counts)
         means, _, _, deviations = describe_bins(self._plan.model, name)
         counts = mixture.fine_bins[column].counts * self._plan.filters.pass_shares.get(column, 1)
         if not len(bins := np.flatnonzero(counts * (means != NULL_VALUE))):
-            return 0.0
+            return np.zeros_like(value_counts)
         offsets = means[bins] / unit - np.average(means[bins] / unit, weights=counts[bins])
-        variance = np.average(offsets**2 + (deviations[bins] / unit) ** 2, weights=counts[bins])
-        return float(_TAIL_VARIANCE_MARGIN * variance * (1 / mixture.sample.rate - 1))
+        squares, rate = offsets**2 + (deviations[bins] / unit) ** 2, mixture.sample.rate
+        order = (-squares).argsort()
+        shares = counts[bins[order]] / counts[bins].sum()
+        tail_shares = _TAIL_POINT_COUNT / (rate * value_counts).clip(1)
+        variances = np.interp(
+            tail_shares, np.append(0, shares.cumsum()), np.append(0, (shares * squares[order]).cumsum())
+        )
+        return _TAIL_VARIANCE_MARGIN * (1 / rate - 1) * value_counts * variances
 
     def _compute_sums(self, operands: Sequence[Operand], needs_points: bool) -> _Sums:
         plan, operand, slots = self._plan, operands[0], count()

@@ -33,7 +33,7 @@ class WindowFilters:
             else:
                 ranges = self._ranges[name] = np.array(accepted.ranges, float)
                 unit = encoding.measure_units.get(name, 0.0)
-                self._own_shares[column] = compute_range_shares(model.number_bins[name], ranges, unit)
+                self._own_shares[column] = compute_range_shares(model.mixture.fine_bins[column], ranges, unit)
         # The passing share of each fine bin, by column index.
         self.pass_shares: dict[int, np.ndarray] = (parent.pass_shares if parent else {}) | self._own_shares
 

@@ -1,0 +1,92 @@
+"""Structure that no stored sum measures, and that intervals must therefore allow for."""
+
+import numpy as np
+import pytest
+
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.training.window_training import train_window
+from tests.model.awkward_tables import format_hours, format_query
+from tests.model.error_scenarios import ROW_COUNT, ScenarioTable, add_distracting_columns
+from tests.model.local_table import LocalTable
+from tests.model.model_helpers import draw_zipf, infer_table, list_misses
+
+
+@pytest.fixture
+def table():
+    return ScenarioTable(np.random.default_rng(1))
+
+
+def train_table(table):
+    schema, rows = infer_table(table.columns, "account")
+    model = open_model(train_window(schema, [[rows]], table.budget_bytes))
+    return LocalTable(schema, rows, ModelSet(schema, [model], ErrorConstants(**dict.fromkeys(table.backups, 0.0))))
+
+
+def assert_covered(table, statements):
+    trained = train_table(table)
+    aggregations = [trained.plan_query(sql).aggregations[0] for sql in statements]
+    results = [list_misses(trained.model_set, trained.rows, aggregation) for aggregation in aggregations]
+    assert sum(len(misses) for misses, _ in results) <= 0.05 * sum(cell_count for _, cell_count in results)
+
+
+def estimate_count(trained, condition):
+    """Return the estimate and its bounds."""
+    (row,) = trained.answer_from_models(f"SELECT COUNT(*) FROM events WHERE {condition}").table.to_pylist()
+    return tuple(row.values())
+
+
+def test_integers_that_share_a_fine_bin_get_equal_shares(table):
+    table.x = (3000 * table.x).astype(np.int64)
+    trained = train_table(table)
+    counts = [estimate_count(trained, f"x = {value}")[0] for value in range(900, 950)]
+    assert counts == pytest.approx([ROW_COUNT / 3000] * len(counts), rel=0.35)
+
+
+def test_sample_with_exact_values_refutes_the_share_of_a_cut_fine_bin(table):
+    table.x = (1500 * table.x).astype(np.int64)
+    table.y, table.budget_bytes = 1.0 * ((table.y < 0.05) | (table.x == 700)), 2_000_000
+    add_distracting_columns(table)
+    _, low, high = estimate_count(train_table(table), "x = 700 AND y = 1")
+    assert high / 5 < low <= np.count_nonzero(table.x == 700) <= high
+
+
+def test_sample_refutes_the_variance_of_the_mixture(table):
+    table.x, table.y, table.accounts = table.x.round(), table.y.round(), table.accounts // 2
+    is_varied = (table.accounts < 3) & (table.x == table.y) & (table.hours // 3 % 2 == 0)
+    table.values = np.where(is_varied, table.random.normal(0, 5, ROW_COUNT), table.random.normal(0, 0.01, ROW_COUNT))
+    add_distracting_columns(table)
+    condition, ranges = "account < 3 AND x = 1 AND y = 1", [format_hours(h, 1) for h in range(24) if h // 3 % 2 == 0]
+    assert_covered(table, [format_query("value", condition, time_range, key="account") for time_range in ranges])
+
+
+def test_single_value_drifts_further_than_its_bin(table):
+    codes = draw_zipf(table.random, 400, ROW_COUNT // 30, 0.3)
+    table.other_columns["customer_id"], table.budget_bytes = codes.repeat(30), 2_000_000
+    table.hours = (24 * table.random.random(len(codes)).repeat(30) + 4 * table.noise) % 24
+    template = f"SELECT COUNT(*) FROM events WHERE customer_id = {{}} AND {format_hours(0, 15)}"
+    assert_covered(table, map(template.format, range(60)))
+
+
+def test_small_neighboring_bucket_hides_no_trend(table):
+    is_moved = (table.hours >= 12) & (table.hours < 23) & (table.noise > 0.0002)
+    table.hours = np.where(is_moved, 12 * table.y, table.hours)
+    table.values = table.random.normal((table.hours - 22).clip(0), 5)
+    table.budget_bytes, table.backups = 60_000, {"time_variation", "edge_values"}
+    assert_covered(table, [format_query("value", format_hours(first, 0.5)) for first in (23, 23.5)])
+
+
+def test_interaction_of_keys_whose_bins_have_no_sums_is_covered(table):
+    table.accounts, table.budget_bytes = table.accounts // 2, 120_000
+    table.x, signs = table.x.round(), np.isin(table.accounts, (3, 7)) * (table.accounts - 5) / 2
+    table.y = 1.0 * (table.y < 0.5 + 0.04 * signs * (2 * table.x - 1))
+    add_distracting_columns(table)
+    template = "SELECT account, COUNT(*) FROM events WHERE x = {} AND y = {} GROUP BY 1"
+    assert_covered(table, [template.format(*pattern) for pattern in np.ndindex(2, 2)])
+
+
+def test_groups_from_the_sample_allow_for_rare_large_values(table):
+    table.values *= np.where(table.noise < 0.0005, 90, 1)
+    table.other_columns["customer_id"] = (20_000 * table.x).astype(np.int64)
+    table.accounts, codes = (20 * table.y).astype(np.int64), ", ".join(map(str, range(0, 20_000, 3)))
+    assert_covered(table, [format_query("value", f"customer_id IN ({codes})", key="account")])

@@ -1,0 +1,50 @@
+"""The sweep skips the cells that the order of adding floats decides, and no others."""
+
+import dataclasses
+
+import pyarrow as pa
+import pytest
+
+from tests.model.local_table import LocalTable, create_rows
+from tests.sweep.claims import find_false_claims
+from tests.sweep.float_ties import list_tied_rows
+from tests.sweep.queries import Aggregate, Query
+
+
+def find_claims_about(aggregate, key, value):
+    """Return the false claims of the exact answer, once the group `key` has the certain `value` instead."""
+    keys, values = pa.array([0, 0, 0, 1, 2, 3, 3]), pa.array([0.1, 0.1, 0.1, 0.1, 0.05, 0.25, 0.75])
+    table = LocalTable.build_in_state("points", *create_rows("CREATE TABLE events (g BIGINT, x FLOAT8)", keys, values))
+    query = Query((Aggregate(aggregate),), ("g",))
+    answer = table.answer_from_rows(query.sql)
+    exact_table, rows = answer.table, answer.table.to_pylist()
+    for row in rows:
+        row |= dict.fromkeys(("a0", "a0_low", "a0_high"), value) if row["k0"] == key else {}
+    answer = dataclasses.replace(answer, table=pa.Table.from_pylist(rows, exact_table.schema))
+    return list(find_false_claims(query, answer, exact_table, list_tied_rows(table, query.sql, "UTC")))
+
+
+@pytest.mark.parametrize(
+    ("aggregate", "key", "values"),
+    [
+        ("rank() OVER (ORDER BY AVG(x))", 0, (2, 3)),
+        ("dense_rank() OVER (ORDER BY AVG(x))", 3, (3, 4)),
+        ("AVG(x) > 0.1", 0, (False, True)),
+    ],
+)
+def test_either_order_of_tied_totals_is_accepted(aggregate, key, values):
+    assert [find_claims_about(aggregate, key, value) for value in values] == [[], []]
+
+
+@pytest.mark.parametrize(
+    ("aggregate", "key", "value"),
+    [
+        ("rank() OVER (ORDER BY AVG(x))", 3, 3),
+        ("AVG(x) > 0.5", 3, True),
+        ("AVG(x) > 0.0999999", 0, False),
+        ("AVG(x)", 0, 0.1001),
+        ("MAX(x) > 0.1", 0, True),
+    ],
+)
+def test_other_wrong_values_are_reported(aggregate, key, value):
+    assert find_claims_about(aggregate, key, value) == ["zero-width miss"]
