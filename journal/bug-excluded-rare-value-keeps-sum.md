@@ -14,13 +14,20 @@ terms allow, for any measure, the window uses a family that resolves the column.
 **Failed attempt.** The sample alone covered 25 of 30 lanes when another rare, expensive value passed the filter. Its variance is now
 at least that of the column's exact bins.
 
-**Not covered.** Values whose keys have no sums, as the smallest on over 32 hosts, and errors that cancel over the window.
+**Keys without sums.** The smallest keys of a large family have only row counts, so their excess was taken as 0. On 40 simulated hosts,
+excluding one of 20,000 carriers covered 52% of the days and 70% of the lanes. The table's exact sum of the bin, less that of the keys with
+sums, is now their remainder. If a filter separates such keys, any one of them may hold its whole excess.
+
+**The sample's tails.** That least variance applied only to this path. A long list of ids covered 53 of 60 cells where one row in 2,000 was
+90 times the others. Every answer from a window's sample now has it, limited to the values of which a group expects under ten sampled rows.
+
+**Not covered.** Errors that cancel over the window.
 
 **Cost.** Such queries read more keys and are wider: on the test's table, ±3.7% by day against ±0.4% for an ordinary carrier. On
 seed 71 (settled, 8 hosts, 1M to 2M rows), the certified share of large cells did not change on `freight`, `shipments_3` or
 `cdn_requests`. That of all cells fell by 0.4 points on `cdn_requests`.
 
-**Test.** `tests/model/test_shared_bins.py`.
+**Tests.** `tests/model/test_shared_bins.py`, and `test_groups_from_the_sample_allow_for_rare_large_values`.
 
 In the independent test of this fix, excluded carriers, lanes and customers were covered on clusters of 1 and 34 hosts, also with
 sums that cancel. An excluded value of an integer column that is no group column missed on 29 of 30 days.

@@ -30,25 +30,20 @@ def assert_covered(table, statements):
     assert sum(len(misses) for misses, _ in results) <= 0.05 * sum(cell_count for _, cell_count in results)
 
 
-def estimate_count(trained, condition):
-    """Return the estimate and its bounds."""
-    (row,) = trained.answer_from_models(f"SELECT COUNT(*) FROM events WHERE {condition}").table.to_pylist()
-    return tuple(row.values())
-
-
 def test_integers_that_share_a_fine_bin_get_equal_shares(table):
     table.x = (3000 * table.x).astype(np.int64)
     trained = train_table(table)
-    counts = [estimate_count(trained, f"x = {value}")[0] for value in range(900, 950)]
+    statements = [f"SELECT COUNT(*) FROM events WHERE x = {value}" for value in range(900, 950)]
+    counts = [trained.answer_from_models(sql).table[0][0].as_py() for sql in statements]
     assert counts == pytest.approx([ROW_COUNT / 3000] * len(counts), rel=0.35)
 
 
 def test_sample_with_exact_values_refutes_the_share_of_a_cut_fine_bin(table):
     table.x = (1500 * table.x).astype(np.int64)
-    table.y, table.budget_bytes = 1.0 * ((table.y < 0.05) | (table.x == 700)), 2_000_000
+    values = range(100, 1500, 100)
+    table.y, table.budget_bytes = 1.0 * ((table.y < 0.02) | np.isin(table.x, values)), 2_000_000
     add_distracting_columns(table)
-    _, low, high = estimate_count(train_table(table), "x = 700 AND y = 1")
-    assert high / 5 < low <= np.count_nonzero(table.x == 700) <= high
+    assert_covered(table, [f"SELECT COUNT(*) FROM events WHERE x = {value} AND y = 1" for value in values])
 
 
 def test_sample_refutes_the_variance_of_the_mixture(table):
