@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
-from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.auxiliary import add_blended_cells
+from draftmark.model.cells.constants import ErrorConstants, pack_constants
+from draftmark.model.cells.groups import AVG_AGGREGATE, GROUP, SUM_AGGREGATE
+from draftmark.model.cells.intervals import bound_aggregate
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.window_training import train_window
 from tests.model.awkward_tables import format_hours, format_query
@@ -78,6 +81,16 @@ def test_interaction_of_keys_whose_bins_have_no_sums_is_covered(table):
     add_distracting_columns(table)
     template = "SELECT account, COUNT(*) FROM events WHERE x = {} AND y = {} GROUP BY 1"
     assert_covered(table, [template.format(*pattern) for pattern in np.ndindex(2, 2)])
+
+
+@pytest.mark.parametrize(("aggregate", "expected"), [(SUM_AGGREGATE, 82_400), (AVG_AGGREGATE, 82_400 / 23_000)])
+def test_rows_that_an_auxiliary_count_adds_may_have_no_value(aggregate, expected):
+    cells, auxiliary_cells, groups = np.zeros((3, 1, 1), GROUP)
+    cells["sums"], auxiliary_cells["sums"] = (20_000, 20_000, 82_400, 1e6), (23_000, 23_000, 0, 0)
+    cells["biases"], auxiliary_cells["biases"], cells["highs"] = (350, 1100, 1500), (500, 0, 0), 1e6
+    add_blended_cells(cells, auxiliary_cells, False, pack_constants(ErrorConstants()), np.zeros(1, np.int32), groups)
+    _, low, high = bound_aggregate(aggregate, groups[0], 0.95, 1.0, (0, 300))[:, 0]
+    assert low <= expected <= high
 
 
 def test_groups_from_the_sample_allow_for_rare_large_values(table):

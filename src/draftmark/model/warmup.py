@@ -6,6 +6,7 @@ import pyarrow as pa
 from draftmark.column_types import ColumnType
 from draftmark.model.cells.assumed_keys import add_assumed_groups
 from draftmark.model.cells.auxiliary import add_blended_cells, move_to_front
+from draftmark.model.cells.constants import DEFAULT_CONSTANTS, pack_constants
 from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.delta import build_delta, merge_deltas
@@ -67,7 +68,8 @@ def compile_kernels() -> None:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
     cells = np.zeros((0, 0), GROUP)
-    add_blended_cells(cells, cells, False, np.zeros(0, np.int32), cells)  # Only large cells need it and the next.
+    # Only large cells need the next two.
+    add_blended_cells(cells, cells, False, pack_constants(DEFAULT_CONSTANTS), np.zeros(0, np.int32), cells)
     move_to_front(create_conditions(dict.fromkeys((0, 1), np.ones(1, np.float32))), 1)
     add_assumed_groups(cells.reshape(-1), 1.0, (0.0, 0.0), (0.0, 0.0), cells.reshape(-1))  # Only for small keys.
     selection = RowSelection(

@@ -17,6 +17,7 @@ from draftmark.model.cells.groups import (
     Triple,
     add_errors,
     add_moments,
+    compute_row_squares,
 )
 from draftmark.model.cells.parts import Part, add_cells
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
@@ -49,7 +50,7 @@ def add_part(
         )
         add_cells(model, large_part, ScaledMeasure(column), constants, auxiliary_cells)
         has_own_filter = conditions.columns.item(0) == measure.column
-        add_blended_cells(cells, auxiliary_cells, has_own_filter, part.key_groups.take(positions), groups)
+        add_blended_cells(cells, auxiliary_cells, has_own_filter, constants, part.key_groups.take(positions), groups)
 
 
 @compile_kernel
@@ -98,13 +99,18 @@ def _compute_explained_share(column: PackedColumn, shares: np.ndarray) -> float:
 
 @compile_kernel
 def add_blended_cells(
-    cells: np.ndarray, auxiliary_cells: np.ndarray, has_own_filter: bool, key_groups: np.ndarray, groups: np.ndarray
+    cells: np.ndarray,
+    auxiliary_cells: np.ndarray,
+    has_own_filter: bool,
+    constants: ErrorConstants,
+    key_groups: np.ndarray,
+    groups: np.ndarray,
 ) -> None:
     """Add the GROUP array `cells[key, time group]` to `groups`, with counts moved toward `auxiliary_cells`."""
     for key, time_group in np.ndindex(cells.shape):
         if cells[key, time_group]["highs"][COUNT]:
-            group = groups[key_groups[key], time_group]
-            _add_blended_cell(cells[key, time_group], auxiliary_cells[key, time_group], has_own_filter, group)
+            cell, group = cells[key, time_group], groups[key_groups[key], time_group]
+            _add_blended_cell(cell, auxiliary_cells[key, time_group], has_own_filter, constants, group)
 
 
 @compile_inline
@@ -113,7 +119,9 @@ def _compute_squared_error(cell: Record, aggregate: int) -> float:
 
 
 @compile_inline
-def _add_blended_cell(cell: Record, auxiliary: Record, has_own_filter: bool, group: Record) -> None:
+def _add_blended_cell(
+    cell: Record, auxiliary: Record, has_own_filter: bool, constants: ErrorConstants, group: Record
+) -> None:
     sums, count_square = cell.sums, _compute_squared_error(cell, COUNT_AGGREGATE)
     # The gap is an error that `cell` did not foresee. If both measures are filters, it may be that of either.
     gap, odds = auxiliary.sums[COUNT] - sums[COUNT], 1.0 if has_own_filter else _AUXILIARY_ODDS
@@ -132,7 +140,11 @@ def _add_blended_cell(cell: Record, auxiliary: Record, has_own_filter: bool, gro
     new_variances = _blend_squares((variances[0], variances[1], variances[2]), auxiliary.variances[0], weight, square)
     squares = _blend_squares((biases[0] ** 2, biases[1] ** 2, biases[2] ** 2), auxiliary.biases[0] ** 2, weight, square)
     gap_square = weight * (1 - weight) * gap**2
-    new_biases = np.sqrt(squares[0] + gap_square), np.sqrt(squares[1] + square * gap_square), np.sqrt(squares[2])
+    # No error of `cell` allows for the values of the rows that an unforeseen gap moves.
+    moved_square = max((weight * gap) ** 2 - count_square - _compute_squared_error(auxiliary, COUNT_AGGREGATE), 0)
+    moved_square *= constants.moved_rows**2 * min(compute_row_squares(sums)[AVG_AGGREGATE], row_mean**2)
+    sum_square, mean_square = squares[1] + square * gap_square + moved_square, squares[2] + moved_square
+    new_biases = np.sqrt(squares[0] + gap_square), np.sqrt(sum_square), np.sqrt(mean_square)
     add_errors(group, sums[SUM] / (sums[VALID] + TINY), new_variances, new_biases)
 
 
