@@ -9,7 +9,6 @@ linear correction for dependence had canceled most of the squares of a heavy-tai
 sampled rows had 2.9, but were used only to test the mean.
 
 **Fix.** Each group compares the variance of its sampled values with the model's. Beyond four times, which Markov's inequality makes
-rare, those terms grow with it. The first query is now 1.656 [1.585, 1.730], a narrow miss, as its sample is low too. A group without
-sampled rows has no such check. [The survey](interval-survey.md) has the cost.
+rare, those terms grow with it. The first query is now 1.656 [1.585, 1.730], a narrow miss, as its sample is low too. A group with under 20 sampled values has no such check. [The survey](interval-survey.md) has the cost.
 
 **Test.** `test_sample_refutes_the_variance_of_the_mixture` in `tests/model/test_unmeasured_structure.py`.

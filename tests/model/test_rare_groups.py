@@ -77,7 +77,6 @@ def test_filter_that_rejects_new_rare_lanes_is_covered_in_a_time_range():
     assert all(cells["is_covered"].to_pylist())
 
 
-@pytest.mark.xfail(strict=True, reason="in a short range, rejected new lanes get the times of their coarse bin")
 def test_filter_that_rejects_new_rare_lanes_is_covered_in_a_short_time_range():
     generator = create_generator(TABLE_NAME, 4177, 1_000_000, "key")
     sql = f"SELECT COUNT(*) AS n FROM {TABLE_NAME} WHERE lane LIKE 'large%' AND {format_hours(34.735, 79.277)}"

@@ -158,7 +158,9 @@ def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Compari
     square = abs(sums[SQUARE] - center * (2 * sums[SUM] - center * sums[VALID]) - offset)
     sampled_square = abs(sampled[SQUARE] - center * (2 * sampled[SUM] - center * sampled[VALID]) - offset)
     size, observed_variance = mixture_share * sums[VALID] / weight, weight * sampled_square
-    extra_variance = _compute_variance_shortfall(group, mixture_share)
+    extra_variance = select_values(
+        size >= _MIN_TESTED_SAMPLE_SIZE, _compute_variance_shortfall(group, mixture_share), 0
+    )
     if aggregate != AVG_AGGREGATE:
         residual = sampled[SUM] - sums[SUM]
         sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
