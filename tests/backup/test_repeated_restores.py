@@ -15,9 +15,10 @@ from draftmark.gateway.catalog import Catalog
 from draftmark.schema import TableOrigin, TableSchema
 from draftmark.storage import backup_rows, shard_state
 from draftmark.storage.backup_location import BackupLocation
-from tests.backup.harness import InterruptionError, run_operator
-from tests.views.harness import count_modelled_rows
+from tests.backup.harness import InterruptionError, Operator, run_operator
+from tests.views.harness import InProcessCluster, count_modelled_rows
 from tests.views.test_successors import count_exactly
+from tests.views.test_wrong_clocks import DAY_US, ClusterWithClocks, advance_all_clocks
 
 
 def test_a_second_restore_reports_no_rows_and_refuses_a_table_that_lost_some(tmp_path):
@@ -265,3 +266,24 @@ def test_restored_rows_keep_their_age_through_a_jump_and_half_speed_ticks(is_sam
         ingest_tick, age_us = row_ages.translate_ingest_tick(end_tick, source_jumps, tick_offset), (70 - index) * 10**6
         assert target.compute_expiry_tick(now_tick, age_us + 10**6) < ingest_tick
         assert ingest_tick <= target.compute_expiry_tick(now_tick, age_us - retention_us // 8)
+
+
+def test_restored_rows_do_not_age_by_the_lead_of_the_targets_ticks(tmp_path, monkeypatch):
+    async def run():
+        async with InProcessCluster(tmp_path / "source", 1) as source:
+            await source.insert_rows(await source.create_table(retention_us=8 * DAY_US), 100)
+            await (backup := Operator(source, None)).write_backup()
+        target = ClusterWithClocks(tmp_path / "target", monkeypatch, 1)
+        target.offsets_us["node-0"] = 400 * DAY_US
+        async with target:
+            target.offsets_us["node-0"] = 0
+            await target.acquire_later_view()
+            (operator := Operator(target, None)).location = backup.location
+            await operator.restore_backup()
+            schema = (await operator.read_tables())["events"]
+            for day_count, row_count in ((7, 100), (2, 0)):
+                advance_all_clocks(monkeypatch, day_count * DAY_US)
+                assert count_modelled_rows(await target.acquire_later_view(), schema) == row_count
+            assert not operator.restorer.notices
+
+    asyncio.run(run())

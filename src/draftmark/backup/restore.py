@@ -56,6 +56,7 @@ class BackupRestorer:
         self._index = index
         self._tick = index.tick
         self._source_jumps = list(index.tick_jumps)  # Without those that this cluster has.
+        self._min_ingest_tick = 0  # Before it, this cluster's ticks may have been ahead of the source's.
         context.require_copies()
         self._catalog = Catalog(context.coordinator, secrets.token_hex(16))
         self._mask_change = secrets.randbits(52)  # JSON clients read it as a double.
@@ -67,6 +68,8 @@ class BackupRestorer:
         tick_offset = max(0, self._tick - await retry_step(self._wait_for_next_tick))
         target_jumps = await retry_step(partial(read_tick_jumps, self._context))
         self._source_jumps = subtract_jumps(self._source_jumps, target_jumps)
+        own_jumps = subtract_jumps(target_jumps, self._index.tick_jumps)
+        self._min_ingest_tick = max((each.end_tick for each in own_jumps if each.duration_us < 0), default=0)
         pending, copies = [], []
         for table in self._index.tables:
             if (schema := finished.get(table.schema.name)) is None:
@@ -144,7 +147,8 @@ class BackupRestorer:
                 end_tick, _ = await retry_step(partial(read_complete_view, self._context))
                 for table, schema, name in ends:
                     ticks = (end_tick, self._get_ingest_tick(table, schema, name))
-                    await self._commit_change(partial(_plan_ingest_ticks, table, self._tick, ticks))
+                    if ticks[1] >= self._min_ingest_tick:
+                        await self._commit_change(partial(_plan_ingest_ticks, table, self._tick, ticks))
 
     async def _restore_streams(self, table: TableBackup, schema: TableSchema) -> None:
         """Write nothing once a concurrent run has renamed the table, since its streams may have advanced."""
@@ -166,7 +170,11 @@ class BackupRestorer:
 
     def _report_overdue_rows(self, table: TableBackup, schema: TableSchema, tick: int) -> None:
         expiry_tick = tick - (schema.retention_us or tick)
-        names = [name for name in table.files if self._get_ingest_tick(table, schema, name) <= expiry_tick]
+        names = [
+            name
+            for name in table.files
+            if self._min_ingest_tick <= self._get_ingest_tick(table, schema, name) <= expiry_tick
+        ]
         if row_count := sum(table.files[name] for name in names):
             self.notices.append(
                 f'{row_count:,} rows of table "{table.schema.name}" in the backup are older than its retention; '
