@@ -12,13 +12,15 @@ expired, and answered the retry from the piece's record.
 after that tick as absent, so the retry stores them again. A retry can reach the shard before that drop. So a gateway acknowledges
 a piece that is past half of its retention only if the view from before it was sent covers it.
 
+A scan with an `as_of` from the outage can still read the dropped copy for a minute, so `first_watermark` stays that of the first copy.
+
 The test also showed `exact` being refused while the retained tick was past a lagging shard: its probe asked for a tick that the shard had
 never closed. It now asks for the shard's own watermark.
 
 **Rejected.** Storing every expired piece again would bring back rows that had been visible for their whole retention. Finishing the batch
 before its acknowledgement moves the bug to the delayed finish.
 
-**Cost.** One field in that command and one in the shard's manifest. Such a retry waits for the shard's return to be published. If a batch
+**Cost.** One field in that command, one in an append's result, and two in the shard's manifest. Such a retry waits for the shard's return to be published. If a batch
 was acknowledged just before its home shard failed, and is sent again after such an outage, it gets a later watermark; no row is
 visible twice. Rows still age from the attempt that stored them, so an acknowledgement can have a watermark whose rows have
 been visible and have expired.

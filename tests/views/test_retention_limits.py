@@ -4,6 +4,7 @@ import asyncio
 import time
 import uuid
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -14,9 +15,11 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
+from draftmark.ingest.routing import Router
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.scan_service import SCAN_SHARD, ScanRequest
 from draftmark.replication.client import ShardClient
+from draftmark.ticks import parse_watermark
 from tests.views.harness import COUNT_ALL, TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import open_sql_runner
 
@@ -177,6 +180,29 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
     run_scenario(tmp_path, scenario)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end of a model can become the retained tick")
+def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def close_reachable_shard(collector, *arguments):
+            return None if is_cut else await close_shard(collector, *arguments)
+
+        async def acquire_complete_view():
+            view = await cluster.acquire_view(await cluster.views.read_acknowledged_tick())
+            return view.status == "complete" and view
+
+        schema, close_shard = await cluster.create_table(retention_us=30 * HOUR_US), deltas.DeltaCollector._close_shard
+        await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        is_cut = True
+        monkeypatch.setattr(deltas.DeltaCollector, "_close_shard", close_reachable_shard)
+        await cluster.views.acquire_current_view(TIMEOUT_S)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        await advance_clocks(cluster, monkeypatch, 36)
+        is_cut = False
+        assert (await wait_until(acquire_complete_view)).count_rows(schema) == 0
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
 @pytest.mark.parametrize("key", ["batch", "permanent:batch"])
 @pytest.mark.parametrize("does_shard_return_first", [False, True])
 def test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard(
@@ -187,7 +213,7 @@ def test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard(
             return None if shard_id in cut_shard_ids else await close_shard(collector, shard_id, *arguments)
 
         async def append_and_fail(*arguments):
-            await append_chunks(*arguments)
+            stamps.extend(ticks[0] for ticks in (await append_chunks(*arguments)).values())
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the response is lost")
 
         async def acquire_view(status):
@@ -205,11 +231,14 @@ def test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard(
             await wait_for_row_count(cluster.views, schema, 600)
             cut_shard_ids.add(0)
             await wait_until(lambda: acquire_view("partial"))
+            if is_on_one_shard := key == "batch":
+                monkeypatch.setattr(Router, "route_rows", route_batch_to_one_shard)
             with monkeypatch.context() as patch, pytest.raises(DraftmarkError, match="the response is lost"):
                 patch.setattr(BatchWriter, "_append_chunks", append_and_fail)
                 await gateway.insert_rows(schema, rows, key, user)
             unpublished_row_count = 1200 - (await acquire_view("partial")).count_rows(schema)
-            assert 0 < unpublished_row_count < 600
+            assert unpublished_row_count == 600 if is_on_one_shard else 0 < unpublished_row_count < 600
+            await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
             await advance_clocks(cluster, monkeypatch, 36)
             await wait_for_row_count(cluster.views, schema, 0)
             if does_shard_return_first:
@@ -220,11 +249,16 @@ def test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard(
             await asyncio.wait([retry], timeout=1)
             cut_shard_ids.clear()
             result = await retry
+            assert parse_watermark(result.first_watermark) <= min(stamps)  # An earlier `as_of` still reads that copy.
             assert (await wait_until(lambda: acquire_view("complete"))).count_rows(schema) == unpublished_row_count
             assert await wait_until(lambda: gateway.insert_rows(schema, rows, key, user)) == result
             assert (await gateway.execute_statement(request, user)).table.column(0)[0].as_py() == unpublished_row_count
 
-    append_chunks = BatchWriter._append_chunks
+    def route_batch_to_one_shard(router, slots, piece_id):
+        return np.zeros(600, np.int32) if len(slots) == 600 else route_rows(router, slots, piece_id)
+
+    route_rows = Router.route_rows
+    append_chunks, stamps = BatchWriter._append_chunks, []
     run_scenario(tmp_path, scenario)
 
 

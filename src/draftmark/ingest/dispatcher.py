@@ -28,7 +28,16 @@ OPEN_DELAY_PER_MESSAGE_S = 0.001
 BACKGROUND_FLUSH_S = 1.0
 MAX_INLINE_ROUND_BYTES = 2 << 20  # Splitting less on another thread would cost more in GIL handoffs than it saves.
 
-PieceTicks = dict[int, int | None]  # By shard id; None where the chunk's lease has expired.
+
+class PieceTicks(dict[int, int | None]):
+    """By shard id; None where the chunk's lease has expired."""
+
+    dropped_ticks: tuple[int, ...] = ()  # Of earlier copies, which a scan with an earlier `as_of` may have read.
+
+    def record_result(self, shard_id: int, piece_id: bytes, tick: int | None, result: RowsAppended) -> None:
+        self[shard_id] = tick
+        if piece_id in result.dropped_ticks:
+            self.dropped_ticks += (result.dropped_ticks[piece_id],)
 
 
 @dataclass(slots=True)
@@ -38,7 +47,7 @@ class _PendingChunk:
     get_lease_tick: Callable[[], int]
     future: asyncio.Future[PieceTicks]
     piece_count: int = 0
-    ticks: PieceTicks = field(default_factory=dict)
+    ticks: PieceTicks = field(default_factory=PieceTicks)
 
     def set_error(self, error: BaseException) -> None:
         if not self.future.done():
@@ -200,6 +209,6 @@ def _record_ticks(shard_id: int, members: list[_PendingChunk], future: asyncio.F
     result = future.result()
     assert isinstance(result, RowsAppended)
     for pending, tick in zip(members, result.ticks, strict=True):
-        pending.ticks[shard_id] = tick
+        pending.ticks.record_result(shard_id, pending.chunk.piece_id, tick, result)
         if len(pending.ticks) == pending.piece_count and not pending.future.done():
             pending.future.set_result(pending.ticks)

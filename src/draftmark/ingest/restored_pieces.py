@@ -35,7 +35,7 @@ def separate_restored_rows(
                 piece_id = routing.batch_id + (FIRST_RESTORED_CHUNK_INDEX + len(separated)).to_bytes(4, "little")
                 separated.append(_select_rows(chunk, piece_id, route, is_restored))
                 if tick > truncated_tick:
-                    stored[piece_id] = {int(route[0]): tick}
+                    stored[piece_id] = PieceTicks({int(route[0]): tick})
         if is_missing.any():
             separated.append(_select_rows(chunk, chunk.piece_id, route, is_missing))
         start_row += len(route)

@@ -331,6 +331,7 @@ class BatchWriter:
                 await asyncio.sleep(LEASE_RETRY_S)
 
         stored_ticks = [tick for tick in ticks if tick is not None] or [result.lease_tick]
+        stored_ticks += [tick for each in piece_ticks.values() for tick in each.dropped_ticks]
         is_retained = batch.idempotency_key is not None
         finish = FinishBatch(
             batch_key, result.routing.batch_id, min(stored_ticks), max(stored_ticks), is_retained, is_permanent
@@ -515,7 +516,7 @@ class BatchWriter:
         originals = await self._cut_chunks(batch, maps, replace(record, routing=original_routing))
         piece_ticks = await self._fetch_piece_ticks(batch.schema, originals)
         for original in originals:
-            ticks: PieceTicks = {key: tick for key, tick in piece_ticks[original.piece_id].items() if tick is not None}
+            ticks = PieceTicks(each for each in piece_ticks[original.piece_id].items() if each[1] is not None)
             stored[original.piece_id], route = ticks, original.route_rows()
             routes.append(np.where(np.isin(route, list(ticks)), -1, route))
         shard_ids = np.concatenate([np.empty(0, np.int32), *routes])
@@ -536,11 +537,11 @@ class BatchWriter:
             for shard_id in chunk_shard_ids.tolist():
                 pieces[shard_id].append(Piece(chunk.piece_id, -MAX_TICK, 0))
         futures = [self._dispatcher.submit_command(key, AppendRows(schema, each, [])) for key, each in pieces.items()]
-        piece_ticks: dict[bytes, PieceTicks] = defaultdict(dict)
+        piece_ticks: dict[bytes, PieceTicks] = defaultdict(PieceTicks)
         for shard_id, result in zip(pieces, await asyncio.gather(*futures), strict=True):
             assert isinstance(result, RowsAppended)
             for piece, tick in zip(pieces[shard_id], result.ticks, strict=True):
-                piece_ticks[piece.piece_id][shard_id] = tick
+                piece_ticks[piece.piece_id].record_result(shard_id, piece.piece_id, tick, result)
         return piece_ticks
 
     async def _fetch_used_versions(self, table_id: str) -> set[int]:

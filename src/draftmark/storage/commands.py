@@ -186,6 +186,7 @@ class TooManyBatches(_TaggedStruct, frozen=True, tag=3):
 
 class RowsAppended(_TaggedStruct, frozen=True, tag=4):
     ticks: list[int | None]  # For each piece, the tick of its rows, or None if its lease has expired.
+    dropped_ticks: dict[bytes, int] = {}  # By piece id, the tick of an earlier copy; see `DropRows.published_tick`.
 
 
 class Applied(_TaggedStruct, frozen=True, tag=5):

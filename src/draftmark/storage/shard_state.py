@@ -145,6 +145,7 @@ class ShardState(msgspec.Struct):
     unpublished_drops: tuple[tuple[str, int, int], ...] = ()  # (table_id, after_tick, through_tick); see DropRows.
     # By `Piece.stream_key`, oldest first: the table_id, and the stream's last entry of `stored_keys`, without expiry.
     stream_keys: dict[bytes, tuple[str, bytes, FinishedRecord]] = {}
+    dropped_pieces: dict[bytes, int] = {}  # The first tick of each piece that a retry has found in `unpublished_drops`.
 
     @property
     def open_tick(self) -> int:
@@ -300,12 +301,13 @@ class ShardState(msgspec.Struct):
     def _append_rows(self, command: AppendRows) -> tuple[Result, RowBlock | None]:
         min_lease_tick = self.closed_tick - LEASE_US
         ticks: list[int | None] = []
-        new_pieces = []
+        new_pieces, dropped_ticks = [], {}
         for piece in command.pieces:
             key = piece.piece_id
             record = self.stored_pieces.get(key) or self.permanent_pieces.get(key) or self.released_pieces.get(key)
             tick = record[0] if record is not None and record[0] > command.schema.truncated_tick else None
             if tick and key not in self.released_pieces and self._is_unpublished_drop(command.schema.table_id, tick):
+                self.dropped_pieces.setdefault(key, tick)
                 tick = None
             is_new = tick is None and piece.lease_tick >= min_lease_tick
             if is_new and piece.is_permanent:
@@ -320,14 +322,16 @@ class ShardState(msgspec.Struct):
                 self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, self.open_tick, expiry_age_us)
                 if piece.stream_key:
                     self._keep_stream_key(command.schema.table_id, piece)
+            if self.dropped_pieces.get(key, 0) > command.schema.truncated_tick:
+                dropped_ticks[key] = self.dropped_pieces[key]
             ticks.append(self.open_tick if is_new else tick)
             new_pieces.append((piece.row_count, is_new))
         row_count = sum(row_count for row_count, is_new in new_pieces if is_new)
         if row_count == 0 or self.dropped_ticks.get(command.schema.table_id) == MAX_TICK:
-            return RowsAppended(ticks), None
+            return RowsAppended(ticks, dropped_ticks), None
         is_all_new = all(is_new for _, is_new in new_pieces)
         block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
-        return RowsAppended(ticks), block
+        return RowsAppended(ticks, dropped_ticks), block
 
     def _keep_stream_key(self, table_id: str, piece: Piece) -> None:
         self.stream_keys.pop(piece.stream_key, None)
@@ -361,3 +365,7 @@ class ShardState(msgspec.Struct):
                 self.finished_records[key] = expired.to_abandoned()
         for key, _ in list(takewhile(lambda item: item[1][1] <= self.age_us, self.stored_pieces.items())):
             del self.stored_pieces[key]
+        pieces = (self.stored_pieces, self.permanent_pieces, self.released_pieces)
+        self.dropped_pieces = {
+            key: old for key, old in self.dropped_pieces.items() if any(key in each for each in pieces)
+        }
