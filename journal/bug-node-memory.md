@@ -44,7 +44,8 @@ Eight tables of 2.25M keys were loaded and optimized at once on one node that wa
 
 - Each queue can run one task past the budget, so the table of 150 columns, whose peak is one job's, gains nothing. Deltas and the
   combining of partitions reserve nothing, and keys of over 64 bytes take more than their reservation.
-- A rebuild does not know its keys. It reserves for the default limit, but a new group column can have more.
+- A rebuild knows its keys only from the models that still serve, as after a `DELETE`. Otherwise it reserves for the default
+  limit, but a new group column can have more.
 - A Parquet segment of an old version, and one unflushed block, are still decoded whole.
 
 **Cost.** A table with over 1 GB of distinct long group values, or 370 MB on a host of 4 GiB, is coarsened. A host with little

@@ -168,3 +168,24 @@ def test_rebuild_reserves_memory_for_the_keys_that_its_rows_may_have(tmp_path, m
         )
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_rebuild_after_a_deletion_knows_its_keys_from_the_served_models(tmp_path, monkeypatch):
+    requests, build_model = asyncio.Queue(), ModelBuilder.build_model
+
+    async def record_request(builder, request):
+        if request.max_bytes and request.schema.deletion_count:
+            requests.put_nowait(request)
+        return await build_model(builder, request)
+
+    monkeypatch.setattr(ModelBuilder, "build_model", record_request)
+
+    async def scenario(cluster):
+        await cluster.insert_rows(await cluster.create_table(), 60_000, lane_count=2000)
+        async with open_sql_runner(cluster) as run_sql:
+            await run_sql("OPTIMIZE TABLE events")
+            await run_sql("DELETE FROM events WHERE cost > 5")
+        request = await asyncio.wait_for(requests.get(), TIMEOUT_S)
+        assert 1500 < request.key_count < 2500 and not request.has_unknown_keys
+
+    run_scenario(tmp_path, scenario, node_count=1)

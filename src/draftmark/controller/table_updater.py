@@ -119,9 +119,14 @@ class TableUpdater:
         return pipeline.trainer.request_optimize(table_id, tick)
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
-        self._served.trainer.schedule_jobs(schemas, manifest, cut)
+        self._served.trainer.schedule_jobs(schemas, manifest, cut, {})
         successors = {table_id: table.successor for table_id, table in manifest.tables.items() if table.successor}
-        self._successors.trainer.schedule_jobs(schemas, replace(manifest, tables=successors), cut)
+        predecessors = {
+            table_id: table
+            for table_id, table in manifest.tables.items()
+            if table.successor and _get_grouping(table.successor) == _get_grouping(table)
+        }
+        self._successors.trainer.schedule_jobs(schemas, replace(manifest, tables=successors), cut, predecessors)
         settings, self._budget_coarsenings = self._context.topology.settings, {}
         max_key_count = settings.max_table_key_count or self._default_key_limit
         try:

@@ -171,7 +171,10 @@ class Trainer:
             jobs=records if state.has_resumed_jobs else table.jobs,
         )
 
-    def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
+    def schedule_jobs(
+        self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut, predecessors: dict[str, TableView]
+    ) -> None:
+        """`predecessors` has by table id a view with the same group columns, whose models tell a rebuild's keys."""
         for table_id in self._tables.keys() - manifest.tables.keys():
             self._cancel_jobs(self._tables.pop(table_id), lambda _: True)
         upcoming = (model for table in manifest.tables.values() for model in table.upcoming_models)
@@ -186,6 +189,8 @@ class Trainer:
             max_bytes = budget.compute_job_bytes(schema, job) if is_trained else None
             retries = self._tables[schema.table_id].retries[job.kind]
             models = (*job.inputs, job.base) if job.base else job.inputs
+            if (predecessor := predecessors.get(schema.table_id)) and any(model.file is None for model in models):
+                models = tuple(model for model in predecessor.models if model.rows.overlaps_range(job.reserved_rows))
             request = BuildModelRequest(
                 schema=schema,
                 parts=job.split_rows(len(manifest.shard_ids)),
