@@ -17,12 +17,15 @@ A scan with an `as_of` from the outage can still read the dropped copy for a min
 The test also showed `exact` being refused while the retained tick was past a lagging shard: its probe asked for a tick that the shard had
 never closed. It now asks for the shard's own watermark.
 
-**Rejected.** Storing every expired piece again would bring back rows that had been visible for their whole retention. Finishing the batch
-before its acknowledgement moves the bug to the delayed finish.
+**Rejected.** Storing every expired piece again would bring back rows that had been visible for their whole retention.
 
-**Cost.** One field in that command, one in an append's result, and two in the shard's manifest. Such a retry waits for the shard's return to be published. If a batch
-was acknowledged just before its home shard failed, and is sent again after such an outage, it gets a later watermark; no row is
-visible twice. Rows still age from the attempt that stored them, so an acknowledgement can have a watermark whose rows have
+The first version finished batches in the background, as before, on the guess that the finish of an acknowledged batch is almost never lost. The fault test
+(seed 2117) lost one within five minutes, and its resend stored 372 expired rows again. A keyed batch of a table with a retention is now finished before its
+acknowledgement, so only batches that were never acknowledged store rows again.
+
+**Cost.** One field in that command, one in an append's result, and two in the shard's manifest. Such a retry waits for the shard's return to be published. Keyed
+inserts into a table with a retention wait for one more commit. If only the response or the finish is delayed by the outage, the batch counts as stored before it.
+Rows still age from the attempt that stored them, so an acknowledgement can have a watermark whose rows have
 been visible and have expired.
 
 **Test.** `test_retry_stores_the_rows_that_expired_unpublished_on_a_lagging_shard` in `tests/views/test_retention_limits.py`. On a cluster,

@@ -19,6 +19,7 @@ from draftmark.ingest.routing import Router
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.scan_service import SCAN_SHARD, ScanRequest
 from draftmark.replication.client import ShardClient
+from draftmark.storage.shard_state import ShardState
 from draftmark.ticks import parse_watermark
 from tests.views.harness import COUNT_ALL, TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import open_sql_runner
@@ -200,6 +201,22 @@ def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(tmp
         is_cut = False
         assert (await wait_until(acquire_complete_view)).count_rows(schema) == 0
 
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_batch_of_a_table_with_a_retention_is_finished_before_its_acknowledgement(tmp_path, monkeypatch):
+    """A resent batch that is unfinished could store its expired rows again."""
+
+    def record_finish(state, command):
+        finished_ticks.append(command.last_tick)
+        return finish_batch(state, command)
+
+    async def scenario(cluster):
+        tick = await cluster.insert_rows(await cluster.create_table(retention_us=HOUR_US), 100)
+        assert finished_ticks == [tick]
+
+    finished_ticks, finish_batch = [], ShardState._finish_batch
+    monkeypatch.setattr(ShardState, "_finish_batch", record_finish)
     run_scenario(tmp_path, scenario, node_count=1)
 
 

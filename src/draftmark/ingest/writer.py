@@ -339,7 +339,8 @@ class BatchWriter:
         # Until this commits, a duplicate gets its ticks from the pieces.
         finished = self._dispatcher.get_outbox(home_shard_id).submit_command(finish)
         finished.add_done_callback(partial(self._release_pieces, piece_ticks))
-        if is_permanent:  # Nobody retries an acknowledged batch, so a record that stayed open would be abandoned.
+        # A permanent record that stayed open would be abandoned. With a retention, a resend could revive expired rows.
+        if is_permanent or (is_retained and schema.retention_us):
             self._dispatcher.get_outbox(home_shard_id).flush_commands()
             await asyncio.shield(finished)
         return finish.first_tick, finish.last_tick
