@@ -16,3 +16,27 @@ model has no sums of single numbers, so `max_error_met` is false.
 on `freight` and from 48.1 to 46.5% on `shipments_3`, and stayed at 40.2% on `cdn_requests`.
 
 **Test.** `test_rare_number_that_holds_the_excess_of_its_bin_is_covered` in `tests/model/test_concentrated_rows.py`.
+
+## That fix was incomplete
+
+**Found by** the independent test of the fix, and again by the independent test of answers.
+
+**How it showed.** With a second expensive depot in a neighboring bin, `depot <> 333` missed on 30 of 31 days, and with one in every
+bin on 14. The carrier or the hour that held all rows of the depot missed too.
+
+**Cause.** The excess was measured against the higher neighbor, and was then spread over all cells by their rows.
+
+**Fix** (`cells/cut_bins.py`, which now has that code). The excess is measured against two bins on each side, and the sampled rows
+of the cut bin's fine bins give a second bound that needs no neighbor. Any cell may hold that whole sum, as far as its own sums show
+an excess (`bin_excess`). A key's excess of rows in the bin bounds its count likewise. No day or carrier misses in those tables, and at
+most 8 of 2,000 lanes, where up to 50 did.
+
+**Rejected.** A key's own excess without evidence in the table, for all ranges: −0.17 points, and no gain in coverage.
+
+**Open.** A repeated `DOUBLE PRECISION` value that shares a fine bin counts as 2% of that bin, and the sample, which lacks its exact
+values, confirms that. The key with all its rows gets 26,999 [24,037, 26,999] for 22,020. The terms above raised its half-width
+eightfold, and the bound on its excess rows is limited to that 2%. The last test is expected to fail.
+
+**Cost.** With `value_times`, 0.8 points of certified large cells on six tables (3M rows, seed 4177, 1 host, both states).
+
+**Tests.** `tests/model/test_excluded_numbers.py`, and the scenario of `bin_excess`.

@@ -20,14 +20,21 @@ sampled rows narrow them. The same error applies to any pair with an extreme odd
 that cannot exist (`extreme_odds`): `net > 6.53 AND gross < 8.08` was 9,521 [8,907, 10,173] for 8,228. With only the count's
 error, two large averages of `ipv6_by_country` still missed. [The survey](interval-survey.md) has the cost.
 
-**Open.** If one filter is numeric, its sums measure only the linear part of the interaction. On `payments` (seed 4177),
-`amount < 8.2 AND margin >= 0.0396` gives one channel 52,184 ± 1.6% for 54,812. The sample's width for every such pair would certify
+**With a numeric filter,** the sums measure only the linear part of the interaction. On `payments` (4M rows, seed 4177),
+`amount < 8.2 AND margin >= 0.0396` missed in three of four channels, such as 99,700 ± 1.6% for 103,727. `evidence` compared only the
+sampled rows that pass, whose number is noisy. `sampled_interaction` conditions on the rows that pass each filter, which halves the
+standard error for two even filters. The two large channels are now covered. In the test's table, over eight seeds, effects of 10%,
+16% and 24% of the count were covered 1, 2 and 2 times before, and are covered 4, 7 and 7 times. That costs 0.6 points of certified
+large cells on `freight` and `payments`.
+
+**Open.** An effect within about three standard errors of the key's sample still misses: the smallest channel has 4,774 ± 2.9% for 5,037.
+Nothing that the model stores tells that key from one without the effect. The sample's width for every such pair would certify
 almost no cell under two filters; [a far smaller constant bias](key-interactions.md) cost 3 to 7 points. Joint counts per key and pair
 of columns were not tried.
 
 **Tests.** `test_sample_does_not_confirm_the_share_of_a_cut_fine_bin` and `test_interaction_of_a_single_key_is_covered` in
 `tests/model/test_key_interactions.py`, and the two terms' scenarios. `test_nonlinear_interaction_of_a_single_key_is_covered` is
-expected to fail.
+expected to fail for its smallest effect.
 
 In the independent test of this fix, counts by lane and carrier under two text filters that interact in three lanes missed in at
 most 8% of the cells, on clusters of 1 and 34 hosts. It did not score those three lanes separately.

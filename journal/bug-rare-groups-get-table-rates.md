@@ -54,6 +54,9 @@ keys holds a second array of its groups for a moment. A few rare keys under a fi
 **The reverse filter**, which *rejects* new rare lanes that share a coarse bin with large ones, gave them the bin's
 times: 0.27% off at ±0.18%. Such a query reads the selected keys' own totals if its time range has eight buckets of each, which
 gives ±0.03% and holds. That costs a cell per key instead of one. Widening `value_drift` for rejected keys was tried first, and
-still missed. Shorter ranges, time groups and further filters keep the table's bins.
+still missed. Shorter ranges, time groups and further filters keep the table's bins, and 14 of 41 random ranges missed. The cut bin
+held so many rows that its own change was within noise. Such a count now has the error of the sampled rows in that bin
+(`value_times`), and none of the 41 misses. With the residual counted only if significant, one still did. The same term covers the
+mean if a rejected lane has an incident. It costs 0.8 points of certified large cells on `freight` and `payments`.
 
 **Tests.** `tests/model/test_rare_groups.py`, and the suite's table `attack_rare_groups`.

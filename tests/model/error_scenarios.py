@@ -8,7 +8,7 @@ from tests.model.model_helpers import encode_text
 
 ROW_COUNT = 300_000
 SCENARIOS = {}
-SAMPLE_TERMS = ("evidence", "mixture_check", "untested")
+SAMPLE_TERMS = ("evidence", "mixture_check", "untested", "value_times", "sampled_interaction")
 TIME_TERMS = (
     "time_variation",
     "series_variation",
@@ -482,7 +482,7 @@ def cause_concentration(table):
     return table.format_queries("x < {0} / 100")
 
 
-@register_scenario()
+@register_scenario("sampled_interaction")
 def cause_key_interaction(table):
     table.x = table.x < 0.5
     table.y = table.y < 0.5 + 0.05 * np.isin(table.accounts, (7, 8)) * (2 * table.x - 1)
@@ -506,7 +506,7 @@ def cause_unexpected_rows(table):
     return table.format_queries("x > 0.3 + {0} / 10 AND y < 0.2 + {1} / 10")
 
 
-@register_scenario(*SAMPLE_TERMS)
+@register_scenario(*SAMPLE_TERMS, "bin_excess")
 def cause_sum_drift(table):
     table.accounts //= 10
     table.x = np.floor(200 * table.x)
@@ -520,3 +520,29 @@ def cause_interaction_drift(table):
     table.y = 1.0 * (table.y < 0.5 + 0.08 * signs * (2 * table.x - 1))
     add_distracting_columns(table)
     return table.format_periods("x = 1 AND y = 1", 0.5, None)
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_bin_excess(table):
+    """Each account has all rows of one expensive number."""
+    table.x, table.budget_bytes = (table.x * 1000).astype(np.int64), 600_000
+    is_expensive = table.x % 50 == 25
+    table.accounts = np.where(is_expensive, table.x // 50, table.accounts).astype(np.int64)
+    table.values *= np.where(is_expensive, 10, 1)
+    return [format_query("value", f"account = {key}", f"x <> {50 * key + 25}") for key in range(20)]
+
+
+@register_scenario(*SAMPLE_TERMS, "typical_drift")
+def cause_value_times(table):
+    """Two numbers in one bin replace each other at noon."""
+    table.x = np.where(table.noise < 0.01, 30 + (table.hours < 12), np.floor(100 * table.x))
+    table.budget_bytes = 300_000
+    return [sql for value in (30, 31) for sql in table.format_periods(f"x = {value}", 6, None)]
+
+
+@register_scenario("evidence")
+def cause_sampled_interaction(table):
+    signs = np.where(abs(table.x - 0.5) < 0.25, 1, -1) * (table.accounts % 2 * 2 - 1)
+    table.y = encode_text((table.y < 0.5 + 0.15 * signs).astype(np.int64))
+    table.other_columns = {f"z{index}": np.sin(5 * index * table.values) for index in range(1, 7)}
+    return [format_query("value", "x > 0.25 AND x < 0.75 AND y = '1'", key="account")]

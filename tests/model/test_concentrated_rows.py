@@ -103,3 +103,46 @@ def test_rare_number_that_holds_the_excess_of_its_bin_is_covered():
         keys, measures = (TimeFieldKey("ts", "hour"),), (Measure("sum", "cost"),)
         misses, cell_count = list_misses(*table, Aggregation(RangeCondition("depot", ranges), keys, measures))
         assert cell_count == 24 and len(misses) <= 2, ranges
+
+
+@cache
+def build_seasonal_table():
+    """Each lane has one customer and mostly one carrier, and all its rows in a few hours."""
+    random = np.random.default_rng(5)
+    lanes = draw_zipf(random, 3000, ROW_COUNT)
+    hours = np.where(lanes % 10 == 9, random.uniform(0, 22, 3000)[lanes], 0)
+    hours += random.random(ROW_COUNT) * np.where(lanes % 10 == 9, 2, 24)
+    times = START_US + (hours * HOUR_US).astype(np.int64)
+    columns = {
+        "ts": pa.array(times, pa.timestamp("us")),
+        "delivered": pa.array(times + random.integers(0, HOUR_US // 4, ROW_COUNT), pa.timestamp("us")),
+        "lane": encode_text(lanes),
+        "carrier": encode_text((random.integers(0, 200, 3000)[lanes] + random.geometric(0.6, ROW_COUNT)) % 200),
+        "customer_id": np.where(random.random(ROW_COUNT) < 0.5, lanes * 7 % 3000, random.integers(0, 3000, ROW_COUNT)),
+    }
+    return train_table(columns, 1)
+
+
+@pytest.mark.parametrize("key", ["carrier", "date_trunc('hour', ts)", "date_trunc('hour', delivered)"])
+def test_groups_that_hold_the_rows_of_one_identifier_are_covered(key):
+    model_set, rows = build_seasonal_table()
+    table, misses = LocalTable(model_set.schema, rows, model_set), []
+    for lane in range(59, 400, 10):
+        sql = f"SELECT {key}, COUNT(*) FROM events WHERE customer_id = {lane * 7 % 3000} GROUP BY 1"
+        misses += list_misses(model_set, rows, table.plan_query(sql).aggregations[0])[0]
+    assert len(misses) <= 1
+
+
+@pytest.mark.parametrize("host_count", [1, 36])
+def test_sums_of_a_mostly_null_measure_cover_the_rounding_of_reports(host_count):
+    random = np.random.default_rng(6)
+    columns = {
+        "lane": encode_text(draw_zipf(random, 30, ROW_COUNT)),
+        "carrier": encode_text(draw_zipf(random, 40, ROW_COUNT)),
+        "pieces": random.geometric(0.3, ROW_COUNT),
+        "fee": pa.array(random.choice([45.0, 50.0, 55.0], ROW_COUNT), mask=random.random(ROW_COUNT) > 0.02),
+    }
+    measures = Measure("sum", "fee"), Measure("avg", "fee")
+    aggregation = Aggregation(RangeCondition("pieces", ((None, 5),)), (ColumnKey("carrier"),), measures)
+    misses, cell_count = list_misses(*train_table(columns, host_count), aggregation)
+    assert cell_count == 80 and len(misses) <= 0.05 * cell_count

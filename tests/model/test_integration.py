@@ -16,6 +16,7 @@ from draftmark.model.cells.row_masks import PASSING, mark_rows
 from draftmark.model.cells.time_groups import select_all_time
 from draftmark.model.format.model import CORRELATION_SCALE, COUNT, HISTOGRAM_SCALE, MOMENT_COUNT, SQUARE
 from draftmark.model.format.packed_mixture import pack_mixture
+from draftmark.model.query.conjunctions import ALL_TIME
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.sampled_rows import RowDigits, RowSelection, add_selected_rows, list_sampled_rows
 from draftmark.model.simd.structs import PackedStructs
@@ -109,7 +110,18 @@ def estimate_counts(model, pass_shares):
     groups = np.zeros((len(keys), 1), GROUP)
     packed, conditions = pack_mixture(model), create_conditions(pass_shares)
     mask = mark_rows(packed, conditions)
-    part = Part(1, keys, keys.astype(np.int32), conditions, mask, select_all_time(packed), 0.0, np.zeros(0))
+    part = Part(
+        1,
+        keys,
+        keys.astype(np.int32),
+        conditions,
+        mask,
+        select_all_time(packed),
+        (ALL_TIME.ranges, ALL_TIME.groups),
+        0.0,
+        np.zeros(0),
+        np.zeros(0, np.uint16),
+    )
     add_cells(packed, part, ScaledMeasure(), PackedStructs([DEFAULT_CONSTANTS]), groups)
     return groups["sums"][:, 0, COUNT]
 

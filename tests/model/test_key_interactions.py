@@ -165,11 +165,14 @@ def test_interaction_of_a_single_key_is_covered():
     assert low <= truth <= high
 
 
-@pytest.mark.xfail(strict=True, reason="the interaction changes no stored sum, and the key's sample is too small")
-def test_nonlinear_interaction_of_a_single_key_is_covered():
+UNDETECTED = pytest.mark.xfail(strict=True, reason="no stored sum changes, and the key's sample is too small")
+
+
+@pytest.mark.parametrize("effect", [pytest.param(0.05, marks=UNDETECTED), 0.08, 0.12])
+def test_nonlinear_interaction_of_a_single_key_is_covered(effect):
     table = ScenarioTable(np.random.default_rng(1))
     signs = np.where(abs(table.x - 0.5) < 0.25, 1, -1)
-    table.y = encode_text((table.y < 0.5 + 0.05 * (table.accounts == 7) * signs).astype(np.int64))
+    table.y = encode_text((table.y < 0.5 + effect * (table.accounts == 7) * signs).astype(np.int64))
     table.other_columns = {f"z{index}": np.sin(5 * index * table.values) for index in range(1, 7)}
     truth, _, low, high = compare_cells(*train_table(table), "COUNT(*)", "x > 0.25 AND x < 0.75 AND y = '1'")[:, 7]
     assert low <= truth <= high

@@ -57,6 +57,7 @@ class WindowModel(Model):
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
         self._key_masks: dict[tuple[int, int], np.ndarray] = {}
+        self._sampled_keys: dict[tuple[int, int], np.ndarray] = {}
         self._shared_bins: dict[str, SharedBins | None] = {}
 
     def get_shared_bins(self, name: str) -> SharedBins | None:
@@ -79,9 +80,17 @@ class WindowModel(Model):
         while len(mixture.sample.times) >= _THINNING_STRIDE * _MIN_THINNED_ROW_COUNT:
             model, mixture = copy.copy(self), replace(mixture, sample=_thin_sample(mixture.sample))
             model.mixture, model.packed_mixture, model.thinned_models = mixture, pack_mixture(mixture), []
-            model._key_masks = {}
+            model._key_masks, model._sampled_keys = {}, {}
             models.append(model)
         return models
+
+    def find_sampled_keys(self, family: int, key_count: int) -> np.ndarray:
+        """Return each sampled row's key in `family` as uint16, or `key_count` for the keys from that one on."""
+        if (family, key_count) not in self._sampled_keys:
+            codes = self.key_tables[family].key_codes
+            keys = find_keys(self.dictionaries, codes, self.mixture.sample.columns, key_count)
+            self._sampled_keys[family, key_count] = keys.astype(np.uint16)
+        return self._sampled_keys[family, key_count]
 
     def mark_sampled_keys(self, family: int, start: int, stop: int) -> np.ndarray:
         """Return a bit for each sampled row, in uint64 words: whether its key in `family` is in [`start`, `stop`)."""

@@ -86,6 +86,25 @@ def add_assumed_groups(
             target[field] += source[field]
 
 
+@compile_kernel
+def add_sampling_errors(groups: np.ndarray, weight: float) -> None:
+    """Widen each count and sum of the flat GROUP array `groups` to the values that its own sampled rows allow.
+
+    A sampled row stands for at most `weight` rows.
+    """
+    for group in groups:
+        sums, sampled = group.sums, group.sampled
+        if group.sample_variance > 0:
+            noise = (weight - 1) * (max(sampled[COUNT] - group.independent_count, 0) + weight)
+            count_variance = (sampled[COUNT] - sums[COUNT]) ** 2 + noise
+            count_limit = _limit_deviation(sums[COUNT], group.lows[COUNT], group.highs[COUNT])
+            sum_variance = (sampled[SUM] - sums[SUM]) ** 2 + noise * abs(sums[SQUARE]) / sums[COUNT]
+            sum_limit = _limit_deviation(sums[SUM], group.lows[SUM], group.highs[SUM])
+            variances = min(count_variance, count_limit**2), min(sum_variance, sum_limit**2), 0.0
+            add_errors(group, sums[SUM] / (sums[VALID] + TINY), variances, (0.0, 0.0, 0.0))
+            add_triple(group.independent_variances, variances)
+
+
 @compile_inline
 def _find_size_class(row_count: float) -> int:
     size_class = 0

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.cell import Cell, add_cell
+from draftmark.model.cells.cell import Cell, add_cell, compute_moved_squares
 from draftmark.model.cells.cell_errors import SQUARED_BIAS, VARIANCE, FittedCell, compute_errors
 from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares, set_moments
 from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
@@ -17,6 +17,7 @@ from draftmark.model.cells.key_grids import read_key_grids
 from draftmark.model.cells.marginals import OVERALL, count_moments, prefetch_profile, prefetch_totals, read_marginals
 from draftmark.model.cells.regression import FIT, fit_cell, rake_patterns, sum_supersets
 from draftmark.model.cells.request import Request
+from draftmark.model.cells.sampled_patterns import estimate_interaction_error
 from draftmark.model.cells.time_slices import (
     MIXTURE,
     TimeSlice,
@@ -50,6 +51,7 @@ from draftmark.model.simd.vectors import allocate_vectors, read_lane, write_lane
 
 _MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_VARIANCE_RATIO = 0.3
+_MIN_VALID_SHARE = 1e-7
 _MIN_ENTRY_COUNT = 64
 _ROWS_PER_ENTRY = 12
 _EQUAL_TREES_RISK = 0.2  # Added to the product of two trees' weights if their misfits are equal.
@@ -57,7 +59,9 @@ _EQUAL_TREES_RISK = 0.2  # Added to the product of two trees' weights if their m
 _PENDING_CELL = np.dtype(
     [
         ("group", "f8"),
+        ("key", "f8"),
         ("time_group", "f8"),
+        ("max_interaction_error", "f8"),  # From `estimate_interaction_error`, for the key's mixture over all time.
         ("row_count", "f8"),
         ("key_row_count", "f8"),
         ("squared_bias", "f8"),  # Of `row_count`.
@@ -183,7 +187,7 @@ def _calibrate_keys(
     tiers, tier_index, size = request.marginals.tiers, np.int64(0), len(request.filters.columns)
     min_variance = 1e-8 * integrals[0].split_values[0, SQUARE]  # Above the rounding of float32.
     table_squares = compute_row_squares(integrals[0].split_values[0, -MOMENT_COUNT:])
-    lane, has_sums, outputs = 0, False, (work.features, work.rates, work.errors, groups)
+    lane, has_sums, outputs = 0, False, (work.features, work.table, work.rates, work.errors, groups)
     table_variance = compute_mean_and_variance(integrals[0].split_values[0])[1]
     for tree in range(max_tree_count):
         _convert_table_patterns(work.table_patterns[tree], table_variance, min_variance)
@@ -203,19 +207,26 @@ def _calibrate_keys(
         tree_count = max_tree_count if pass_counts[position] >= _MIN_TWO_TREE_ROW_COUNT else 1
         entry_count = _MIN_ENTRY_COUNT + int(pass_counts[position] / _ROWS_PER_ENTRY) * (size > 2 or not has_sums)
         read_marginals(request, tier, key, work.sums, work.tables, work.overall)
+        max_error, valid_share = 0.0 if len(work.table_patterns[0]) > 1 else np.inf, 1.0
         for tree in range(tree_count):
             weights = request.component_weights[integrals[tree].tree]
             integrate_key(weights, key, entry_count, integrals[tree].split_values, work.key_values[tree])
+            subsets = work.key_patterns[tree]
+            valid_share = max(subsets[0, VALID], _MIN_VALID_SHARE)
+            if key < len(request.sampled_subsets):
+                error = estimate_interaction_error(request.sampled_subsets[key], subsets, subsets[-1, COUNT])
+                max_error = max(max_error, error)
             for index in range(size):
-                work.row_variances[index] = compute_mean_and_variance(work.key_patterns[tree, 1 << index >> 1])[1]
+                work.row_variances[index] = compute_mean_and_variance(subsets[1 << index >> 1])[1]
             min_ratio = _MIN_VARIANCE_RATIO * work.row_variances[0] / table_variance
             _convert_to_patterns(
                 work.key_patterns[tree], work.table_patterns[tree, -1], np.bool_(False), min_variance, min_ratio
             )
         grids = read_key_grids(request, tier_index, key)
         # Hosts round in units of the key's sampled deviation, which one large value can raise far above the mixture's.
+        # That deviation is per row, with NULL as 0, and `row_variances` are per value.
         deviation = np.float64(decode_float16(request.marginals.rounding_deviations[key, request.filters.weights[SUM]]))
-        rounding_ratio = request.rounding_ratio * max(deviation**2 / work.row_variances[0], 1)
+        rounding_ratio = request.rounding_ratio * max(deviation**2 / (valid_share * work.row_variances[0]), 1)
         for time_group in range(groups.shape[1]):
             arrivals = sum_arrivals(request, tier, grids, time_group, time_slice)
             if arrivals.max_count == 0:
@@ -247,6 +258,7 @@ def _calibrate_keys(
             cell.group, cell.time_group, cell.tree_count = key_groups[position], time_group, tree_count
             cell.row_count, cell.key_row_count = count, request.marginals.row_counts[key]
             cell.squared_bias, cell.dependence_change = arrivals.squared_bias, work.dependence_changes[time_group]
+            cell.key, cell.max_interaction_error = key, max_error
             cell.rounded_count = count * rounding_ratio
             cell.limits[0], cell.limits[1] = limits
             cell.totals[0], cell.totals[1], cell.totals[2], cell.totals[3], cell.totals[4] = totals
@@ -269,11 +281,12 @@ def _add_batch(
     has_sums: bool,
     table_squares: Triple,
     features: np.ndarray,
+    subsets: np.ndarray,
     rates: np.ndarray,
     errors: np.ndarray,
     groups: np.ndarray,
 ) -> None:
-    """Fit and add the `cells` in the first lanes of `batch`. `rates` and `errors` are scratch space."""
+    """Fit and add the `cells` in the first lanes of `batch`. `subsets`, `rates` and `errors` are scratch space."""
     size, cell, fits, tree_count = len(request.filters.columns), batch.cell[0], batch.fits, 0
     for lane in range(len(cells)):
         tree_count = max(tree_count, int(cells[lane].tree_count))
@@ -295,9 +308,24 @@ def _add_batch(
         own, time_group = cells[lane], int(cells[lane].time_group)
         read_lane(fits[0].rates[:], lane, rates)
         read_lane(batch.errors, lane, errors)
+        if own.key < len(request.sampled_subsets):
+            read_lane(batch.tables[tree_count - 1], lane, subsets)
+            _add_interaction_errors(request, own, subsets, rates, errors)
         totals = Totals(own.totals[0], own.totals[1], own.totals[2], own.totals[3], own.totals[4])
         estimate = _create_cell(own.row_count, (own.limits[0], own.limits[1]), rates, errors)
         add_cell(request, totals, time_group, estimate, groups[int(own.group), time_group])
+
+
+@compile_inline
+def _add_interaction_errors(
+    request: Request, cell: Record, subsets: np.ndarray, rates: np.ndarray, errors: np.ndarray
+) -> None:
+    """The sample covers all time, so a cell of a time group errs at most as the key's mixture does."""
+    error = estimate_interaction_error(request.sampled_subsets[int(cell.key)], subsets, rates[COUNT])
+    square = (request.constants.sampled_interaction * cell.row_count) ** 2 * min(error, cell.max_interaction_error)
+    mean, variance = compute_mean_and_variance(rates)
+    for aggregate, row_square in enumerate(compute_moved_squares(request, rates[VALID] / rates[COUNT], mean, variance)):
+        errors[SQUARED_BIAS, aggregate] += square * row_square
 
 
 @compile_inline
@@ -353,7 +381,7 @@ def _convert_to_patterns(
         elif not is_root and moments[VALID] < 1e-5:
             mean, variance = compute_mean_and_variance(fallbacks[pattern])
         variance = max(variance, min_ratio * compute_mean_and_variance(fallbacks[pattern])[1])
-        valid_count = max(moments[VALID], 1e-7)
+        valid_count = max(moments[VALID], _MIN_VALID_SHARE)
         set_moments(moments, max(moments[COUNT], valid_count), valid_count, mean, variance + min_variance)
 
 

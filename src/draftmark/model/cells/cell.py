@@ -3,6 +3,7 @@
 import math
 from typing import NamedTuple
 
+from draftmark.model.cells.filters import WORST_CASE_DEVIATION
 from draftmark.model.cells.grid_access import bound_float32_error
 from draftmark.model.cells.groups import Triple, add_errors, add_estimate, add_triple
 from draftmark.model.cells.request import Request
@@ -42,6 +43,12 @@ def compute_moved_squares(request: Request, valid_share: float, mean: float, var
 
 
 @compile_inline
+def compute_misplaced_error(request: Request, excess: float) -> float:
+    """Return the standard deviation of a cell's sum, if cut bins misplace its `excess` over the expected sum."""
+    return request.constants.bin_excess * WORST_CASE_DEVIATION * min(abs(excess), request.shared_errors.misplaced_sum)
+
+
+@compile_inline
 def limit_moments(request: Request, totals: Totals, min_count: float, max_count: float) -> tuple[Triple, Triple]:
     """Return the hard limits of COUNT, VALID and SUM. Without TOTALS, `totals` has the length 0 and no valid rows."""
     filters, (minimum, maximum) = request.filters, request.filters.passing_range
@@ -78,7 +85,7 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     relative_variance = count_scale * request.shared_errors.count_variances[time_group]
     moved = relative_variance * (count * scale) ** 2 * (highs[VALID] > 0)
     moved_squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
-    mean_bias = request.shared_errors.mean_variance * variation * valid_count
+    mean_bias = request.shared_errors.mean_variances[time_group] * variation * valid_count
     mean_bias += (valid_count * (scale * cell.mean - mean)) ** 2  # An impossible mean errs by its clipped distance.
     sum_bias = mean_bias + select_values(moved, moved * moved_squares[1], 0)
     mean_bias += select_values(moved, moved * moved_squares[2], 0)

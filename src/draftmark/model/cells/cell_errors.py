@@ -8,7 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.cell import compute_moved_squares
+from draftmark.model.cells.cell import compute_misplaced_error, compute_moved_squares
+from draftmark.model.cells.cut_bins import EXCESS_DEVIATION_COUNT
+from draftmark.model.cells.filters import WORST_CASE_DEVIATION
 from draftmark.model.cells.groups import (
     AGGREGATE_COUNT,
     AVG_AGGREGATE,
@@ -20,7 +22,7 @@ from draftmark.model.cells.groups import (
 from draftmark.model.cells.marginals import EDGE
 from draftmark.model.cells.regression import FLOAT16_ERROR
 from draftmark.model.cells.request import Request
-from draftmark.model.cells.time_slices import SIGNIFICANT_CHI_SQUARE, TimeSlice
+from draftmark.model.cells.time_slices import MIXTURE, SIGNIFICANT_CHI_SQUARE, TimeSlice
 from draftmark.model.format.model import COUNT, COUNTS, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 from draftmark.model.simd.vectors import select_values
@@ -66,6 +68,10 @@ def compute_errors(
         _add_unsummed_errors(request, fit, table, time_slice, errors[SQUARED_BIAS])
     elif request.filters.weights[SUM]:
         _add_attribution_errors(request, cell.row_count, table, time_slice.means, errors[SQUARED_BIAS])
+    if request.shared_errors.misplaced_sum and not (cell.has_sums and request.time_groups.is_whole):
+        excess = cell.row_count * (time_slice.means[TOTALS, 0, SUM] - time_slice.means[MIXTURE, 0, SUM])
+        for aggregate in range(1, AGGREGATE_COUNT):  # No sum of a bin has the cell's resolution.
+            errors[SQUARED_BIAS, aggregate] += (compute_misplaced_error(request, excess) / cell.row_count) ** 2
     for aggregate in range(AGGREGATE_COUNT):
         # The variation of the measure is clustered only if the measure is.
         residual, row_variance = fit.residuals[aggregate], (aggregate > 0) * squares[AVG_AGGREGATE]
@@ -190,6 +196,9 @@ def _add_bin_errors(
         square = (constants.bin_mean * item.slope) ** 2
         if columns[index] != columns[0]:
             square += (constants.bin_tilt * item.tilt) ** 2 * moved_squares[AVG_AGGREGATE]
+            excess = max(item.excess - EXCESS_DEVIATION_COUNT * math.sqrt(item.excess_rows * variance), 0)
+            excess *= constants.bin_excess * WORST_CASE_DEVIATION * request.filters.is_discrete[index - 1]
+            square += max(excess, compute_misplaced_error(request, item.excess)) ** 2
         square *= (edge / overall_edge) ** 2
         if cell.has_sums and columns[index] != columns[0]:
             square += _compute_sum_drift(request, cell, table, item, time_slice.means, index, risk)

@@ -33,11 +33,13 @@ class ErrorConstants(NamedTuple):
     bin_mean: float = 0.8
     bin_tilt: float = 1.2
     bin_slope: float = 1.0
+    bin_excess: float = 1.0
     bin_nulls: float = 1.0
     drift: float = 0.45
     typical_drift: float = 0.5
     value_drift: float = 2.0
     sum_drift: float = 1.0
+    value_times: float = 1.0
     edge_noise: float = 1.4
     bin_drift: float = 1.0
     moved_rows: float = 0.5
@@ -54,6 +56,7 @@ class ErrorConstants(NamedTuple):
     key_misfit: float = 0.01
     interaction: float = 0.42
     key_interaction: float = 0.5
+    sampled_interaction: float = 1.0
     extreme_odds: float = 0.6
     joint_drift: float = 0.02
     mixture_drift: float = 0.4

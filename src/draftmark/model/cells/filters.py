@@ -38,14 +38,13 @@ FILTER_BIN = np.dtype(
 
 # The columns of PreparedFilters.cuts. All but the first are relative to the table's passing rows. An edge is the sum of
 # n * s * (1 - s) over the bins that the filter cuts at the share s. The slope is the profile's edge, times the
-# change of the measure's mean from each cut bin to its neighbors, plus `_bound_bin_excesses`. The shift is the fine
+# change of the measure's mean from each cut bin to its neighbors, plus `add_misplaced_sums`. The shift is the fine
 # bins' deviation, times the distance of the measure's mean in them from that of the passing rows.
 PASS_SHARE, FINE_BIN_DEVIATION, FINE_BIN_SHIFT, HISTOGRAM_EDGE, PROFILE_EDGE, PROFILE_SLOPE, _CUT_FIELD_COUNT = range(7)
 
 _MIN_CUT_SHARE = 0.02
-_EXCESS_DEVIATION_COUNT = 3  # Of the noise in the sum of a bin.
 _MIN_CUT_RISK = 0.09  # A fine bin may have only a few distinct values.
-_WORST_CASE_DEVIATION = 0.65  # Of the largest possible error, so that an interval at 0.95 includes that.
+WORST_CASE_DEVIATION = 0.65  # Of the largest possible error, so that an interval at 0.95 includes that.
 
 
 class Conditions(NamedTuple):
@@ -210,9 +209,6 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
             _write_filter_bins(levels, sums, is_measure, model.bin_drifts[drift_index, column], bins[index])
             _measure_cuts(levels, sums, variances, (level, profile_level), cuts[index])
             min_share = min(min_share, cuts[index, PASS_SHARE])
-            if weights[SUM] and not (is_measure or is_category[index]):
-                variance = model.columns[measure].variance
-                cuts[index, PROFILE_SLOPE] += _bound_bin_excesses(levels, sums, profile_level, variance)
             if weights[VALID] and not is_measure:
                 null_dispersions[index] = _measure_null_dispersion(levels, sums, profile_level)
     own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
@@ -252,31 +248,6 @@ def _describe_columns(model: PackedMixture, conditions: Conditions) -> tuple[np.
             moments[index, 2] = valid_count / (valid_count + null_count)
             moments[index, 3] = shares[0] - passing_count / valid_count
     return weights, moments
-
-
-@compile_inline
-def _bound_bin_excesses(levels: Levels, sums: np.ndarray, level: int, row_variance: float) -> float:
-    """Return the standard deviation of the sum per passing row, if one value holds a cut bin's whole excess.
-
-    The excess is the part of the sum of a bin of `level` that neither neighbor's mean nor noise explains.
-    """
-    start, stop, passing_count, error = levels.starts[level], levels.starts[level + 1] - 1, TINY, 0.0
-    for index in range(start, stop):
-        passing_count += sums[index, 1, COUNT]
-    for index in range(start, stop):
-        count, own_passing_count = sums[index, 0, COUNT], sums[index, 1, COUNT]
-        if 0 < own_passing_count < count:
-            low, high = np.inf, -np.inf
-            for other in range(max(index - 1, start), min(index + 2, stop)):
-                if other != index and sums[other, 0, COUNT]:
-                    total = count * sums[other, 0, SUM] / sums[other, 0, COUNT]
-                    low, high = min(low, total), max(high, total)
-            excess = max(sums[index, 0, SUM] - high, low - sums[index, 0, SUM]) if low <= high else 0.0
-            excess = max(excess - _EXCESS_DEVIATION_COUNT * np.sqrt(count * row_variance), 0)
-            # If the bin has most of the passing rows, `check_mixture` shows an excess among them.
-            share = own_passing_count / count
-            error += excess * max(share, (1 - share) * (1 - own_passing_count / passing_count))
-    return _WORST_CASE_DEVIATION * error / passing_count
 
 
 @compile_inline
@@ -394,7 +365,7 @@ def _sum_bins(
         for level in range(BIN_LEVEL_COUNT):
             add_tuple(sums, parents[level] * 2 * MOMENT_COUNT, overall + passing)
     if cut_count > RANGE_CUT_COUNT:
-        variances *= (_WORST_CASE_DEVIATION * max_error) ** 2 / (variances[0] + TINY)
+        variances *= (WORST_CASE_DEVIATION * max_error) ** 2 / (variances[0] + TINY)
     return sums, variances
 
 

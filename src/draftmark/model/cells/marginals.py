@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from draftmark.model.cells.cut_bins import EXCESS_DEVIATION_COUNT
 from draftmark.model.cells.grid_access import (
     bound_float16_error,
     find_position,
@@ -39,6 +40,8 @@ OVERALL = np.dtype(
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
+        ("excess", "f8"),  # Of the sums of the cut bins of PROFILE, from `_add_bin_excess`.
+        ("excess_rows", "f8"),  # Its noise variance, divided by that of one row.
         ("valid_deviation", "f8"),  # Of the number of passing values, if the NULLs of cut bins are clustered.
         ("drift_count", "f8"),  # The standard deviation of the passing rows from drift within coarse bins.
         ("max_passing_count", "f8"),
@@ -160,7 +163,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 def clear_overall(overall: Record) -> None:
     overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = overall.cut_count = 0
     overall.max_passing_count = overall.max_failing_count = overall.valid_deviation = 0
-    overall.edge_total = overall.key_mean = 0
+    overall.edge_total = overall.key_mean = overall.excess = overall.excess_rows = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
 
@@ -264,6 +267,8 @@ def sum_profile(
                 overall.slope += count * share * (1 - share) * slope
                 tilt = abs(share - table_share) / np.sqrt((share + table_share) * (2 - share - table_share))
                 overall.tilt += count * share * (1 - share) * tilt
+                if filters.columns[index] != filters.columns[0]:
+                    _add_bin_excess(request, tier, key, bins, start, position - 1, overall)
         else:
             overall.max_passing_count += count * share
             overall.max_failing_count += count * (1 - share)
@@ -323,7 +328,12 @@ def _divide_bin(
             deviation = min(count, share * item.row_count, (1 - share) * item.row_count) / 2
             if not request.filters.is_category[index - 1]:
                 tilt, roughness = _fit_density(request, tier, grid, key, bins, start, position)
-                deviation = min(deviation, count * np.sqrt(share * (1 - share) * roughness))
+                uneven_count = count * np.sqrt(share * (1 - share) * roughness)
+                if request.filters.is_discrete[index - 1]:  # One value may have all the key's excess rows.
+                    uneven_count = max(
+                        uneven_count, _count_excess_rows(request, tier, grid, key, bins, start, position) / 2
+                    )
+                deviation = min(deviation, uneven_count)
             _add_powers(overall.uncertain, deviation, item.offset)
         for moment in range(SQUARE):
             sums[0, moment] += count * item.passing_means[moment] * (1 + (1 - share) * tilt)
@@ -344,6 +354,38 @@ def _measure_slope(request: Request, tier: Record, key: int, bins: np.ndarray, s
         slope += (excess - previous_excess) ** 2 * min(2 * min(count, previous_count) / own_count, 1) / 2
         previous_count, previous_excess = count, excess
     return np.sqrt(slope)
+
+
+@compile_inline
+def _add_bin_excess(
+    request: Request, tier: Record, key: int, bins: np.ndarray, start: int, position: int, overall: Record
+) -> None:
+    """Add how far the key's sum in the profile's bin `position`, less the table's, is from its four neighbors' mean."""
+    own_count, own_excess, other_count, other_excess, grid = 0.0, 0.0, 0.0, 0.0, np.int64(PROFILE)
+    for other in range(max(position - 2, 0), min(position + 3, len(bins) - 1)):
+        count = read_profile(request.marginals, tier, grid, key, 0, start + other)
+        total = read_profile(request.marginals, tier, grid, key, request.filters.weights[SUM], start + other)
+        if other == position:
+            own_count, own_excess = count, total - count * bins[other].means[SUM]
+        else:
+            other_count, other_excess = other_count + count, other_excess + total - count * bins[other].means[SUM]
+    ratio = own_count / max(other_count, 1)
+    overall.excess += abs(own_excess - ratio * other_excess)
+    overall.excess_rows += own_count * (1 + ratio)
+
+
+@compile_inline
+def _count_excess_rows(
+    request: Request, tier: Record, grid: int, key: int, bins: np.ndarray, start: int, position: int
+) -> float:
+    """Return the key's rows in the bin `position` beyond noise and its larger share of the table in a neighbor."""
+    count, share = read_profile(request.marginals, tier, grid, key, 0, start + position), 0.0
+    for other in (position - 1, position + 1):
+        if 0 <= other < len(bins) - 1:
+            share = max(
+                share, read_profile(request.marginals, tier, grid, key, 0, start + other) / bins[other].row_count
+            )
+    return count - share * bins[position].row_count - EXCESS_DEVIATION_COUNT * np.sqrt(count)
 
 
 @compile_inline

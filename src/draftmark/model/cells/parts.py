@@ -6,11 +6,13 @@ import numpy as np
 
 from draftmark.model.cells.calibration import calibrate_keys
 from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.cut_bins import add_misplaced_sums, measure_time_errors
 from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, Conditions, Factors, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
 from draftmark.model.cells.interaction_drift import measure_interaction_drift
 from draftmark.model.cells.request import Request, SharedErrors
+from draftmark.model.cells.sampled_patterns import count_sampled_subsets
 from draftmark.model.cells.scaling import scale_keys
 from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variance
 from draftmark.model.cells.table_trends import compute_table_trends
@@ -37,8 +39,10 @@ class Part(NamedTuple):
     conditions: Conditions  # Those that the keys do not resolve, in the order that `prepare_filters` needs.
     mask: np.ndarray  # Of the sampled rows that pass `conditions`.
     time_groups: TimeGroups
+    segments: tuple[np.ndarray, np.ndarray]  # The ranges and groups of their TimeSegments.
     sample_weight: float  # As in Request.
     shared_weights: np.ndarray  # From weigh_shared_families.
+    sampled_keys: np.ndarray  # As in `count_sampled_subsets`.
     other_key_count: int = 0  # The keys that the query selects besides `keys`.
     max_deferred_key_count: int = 0  # See add_cells.
 
@@ -83,10 +87,12 @@ def add_cells(
     values, passing = first.split_values[0], first.split_values[0][-MOMENT_COUNT:]
     variance, passing_variance = compute_mean_and_variance(values)[1], compute_mean_and_variance(passing)[1]
     trends = compute_table_trends(table.marginals, family.marginals, model.time_grid, filters, time_groups, variance)
-    all_time, count_variances = select_all_time(model), np.zeros(len(time_groups.sums))
+    all_time, variances = select_all_time(model), np.zeros((2, len(time_groups.sums)))
+    count_variances, mean_variances = variances[0], variances[1]
     dependence, persistence, group_ratio, shared_arrivals = _measure_key_errors(
         model, part, columns, len(groups), constants
     )
+    subsets = count_sampled_subsets(model, part.conditions, part.mask, part.sampled_keys, part.keys[-1] + 1)
     request = borrow_struct(  # Its first use is the check of the whole table.
         Request(
             table.marginals,
@@ -96,7 +102,7 @@ def add_cells(
             filters,
             borrow_struct(all_time),
             trends,
-            SharedErrors(count_variances, 0.0, 0.0, 0.0, 0.0),
+            SharedErrors(count_variances, mean_variances, 0.0, 0.0, 0.0, 0.0),
             constants,
             family.cluster_sizes,
             family.drift_variances,
@@ -111,8 +117,10 @@ def add_cells(
             shared_arrivals,
             _is_targeted(len(part.keys) + part.other_key_count, len(family.marginals.row_counts)),
             (groups.shape[1] > 1) * time_groups.sums[:, ROWS].sum() / model.time_grid.row_counts[0],
+            subsets[:0],
         )
     )
+    misplaced_sum = add_misplaced_sums(model, prepared, part.conditions)
     count_variance, mean_variance = compute_bin_variances(
         model, columns, cuts, abs(passing[COUNT]), passing_variance, variance, constants
     )
@@ -130,19 +138,27 @@ def add_cells(
     for time_group in range(len(count_variances)):
         time_variance = compute_time_variance(time_groups, time_group, constants)
         count_variances[time_group] = count_variance + time_variance
+        mean_variances[time_group] = mean_variance
     for index in range(len(cuts)):
+        if filters.is_discrete[index] and not time_groups.is_whole:
+            squares = measure_time_errors(
+                model, prepared.filters, part.conditions, index, part.segments, len(count_variances)
+            )
+            for time_group in range(len(count_variances)):
+                count_variances[time_group] += constants.value_times**2 * squares[0, time_group]
+                mean_variances[time_group] += constants.value_times**2 * squares[1, time_group] / passing_variance
         if not model.columns[columns[index + 1]].has_exact_values:
             fine_bin_variance += cuts[index, FINE_BIN_DEVIATION] ** 2
     request.marginals, request.component_weights = family.marginals, family.component_weights
-    request.exact_totals, request.time_groups = family.exact_totals, time_groups
-    request.shared_errors.mean_variance, request.shared_errors.fine_bin_variance = mean_variance, fine_bin_variance
+    request.exact_totals, request.time_groups, request.sampled_subsets = family.exact_totals, time_groups, subsets
+    request.shared_errors.misplaced_sum, request.shared_errors.fine_bin_variance = misplaced_sum, fine_bin_variance
     pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
     positions, deferred_counts, indices = _defer_keys(pass_counts, part.max_deferred_key_count)
     keys, cells = part.keys[: len(pass_counts)], np.zeros((len(positions), groups.shape[1]), GROUP)
     calibrate_keys(request, keys[: len(deferred_counts)], deferred_counts, (first, second), indices, cells)
     if len(positions) < len(keys):
         calibrate_keys(request, keys, pass_counts, (first, second), part.key_groups, groups)
-    keep_alive((prepared, trends, all_time, count_variances, shared_arrivals))
+    keep_alive((prepared, trends, all_time, variances, shared_arrivals, subsets))
     return positions, cells
 
 

@@ -16,7 +16,8 @@ class SharedErrors(NamedTuple):
     """The squared biases that all cells of a request share."""
 
     count_variances: np.ndarray  # [time group]: of a cell's passing rows, divided by their square.
-    mean_variance: float  # Of the mean of its values, divided by their variance.
+    mean_variances: np.ndarray  # [time group]: of the mean of its values, divided by their variance.
+    misplaced_sum: float  # From `add_misplaced_sums`. One cell may have all of it.
     fine_bin_variance: float  # The part of `count_variances` that the sample has too, since it stores only fine bins.
     unexpected_share: float  # Of the table's rows: those that pass in the sample, and that the mixture cannot locate.
     unexpected_mean: float  # Of their values.
@@ -49,3 +50,4 @@ class Request(NamedTuple):
     )  # [time level, (time variance, cut variance)] of the arrivals of a group's keys together.
     is_targeted: bool  # Whether it has so few keys that it may be aimed at an anomaly.
     grouped_time_share: float  # Of the table's rows in all time groups together, or 0 if there is only one.
+    sampled_subsets: np.ndarray  # From `count_sampled_subsets`.

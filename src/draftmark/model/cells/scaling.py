@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from draftmark.model.cells.cell import Cell, add_cell
+from draftmark.model.cells.cell import Cell, add_cell, compute_misplaced_error
 from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.groups import compute_mean_and_variance, compute_row_squares, prefetch_group
 from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
@@ -392,6 +392,7 @@ def _scale_cell(
     sum_variance = count_variance * row_mean**2 + measure_rows * (squares[2] + row_mean * (mean - row_mean))
     attribution = (count * share * passing_valid_share * compute_attribution_error(request, rates, excess)) ** 2
     own_attribution, attribution = (1 - request.persistence) * attribution, request.persistence * attribution
+    own_attribution += compute_misplaced_error(request, count * valid_share * excess) ** 2
     variances = (
         count_variance + residual_rows + row_weight,
         sum_variance + residual_rows * squares[1] + row_weight * max(squares[1], table_squares[1]) + own_attribution,

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.cell import compute_moved_squares, limit_moments
+from draftmark.model.cells.cell import compute_misplaced_error, compute_moved_squares, limit_moments
 from draftmark.model.cells.grid_access import locate_values
 from draftmark.model.cells.groups import (
     GROUP_PREFETCH_DISTANCE,
@@ -171,7 +171,8 @@ def add_small_keys(
     mean_dependence = dependence + share**2 * (variation * has_totals + (1 - request.persistence) * key_variance)
     squared_bias = time_share**2 * pass_rate.squared_bias + share**2 * request.shared_errors.count_variances[time_group]
     valid_share = min(rates.valid_share * rates.valid_ratio, 1) if request.filters.passes_null else 1.0
-    mean_bias = (request.shared_errors.mean_variance + request.persistence * key_variance) * rates.passing_variance
+    mean_bias = request.shared_errors.mean_variances[time_group] + request.persistence * key_variance
+    mean_bias *= rates.passing_variance
     mean_bias += (constants.table_trend * mean_change) ** 2
     moved_square = compute_moved_squares(request, valid_share, rates.passing_mean, rates.passing_variance)[2]
     shared_variation = compute_shared_variation(request, np.int64(0), time_share)
@@ -212,6 +213,7 @@ def add_small_keys(
         mean_variance += (pass_rate.share * scale) ** 2 * compute_excess_variance(request, rates, totals, time_share)
         attribution_square = (scale * valid_count * compute_attribution_error(request, rates, excess)) ** 2
         mean_variance += (1 - request.persistence) * attribution_square
+        mean_variance += (scale * time_share * compute_misplaced_error(request, totals.valid_count * excess)) ** 2
         total_bias = math.sqrt((row_count * mean_bias) ** 2 + request.persistence * attribution_square)
         sum_variance = mean_variance + count_variance * row_mean**2 + rows * row_mean * (mean - row_mean)
         moved_count = row_count * math.sqrt(count_bias**2 + own_bias**2)

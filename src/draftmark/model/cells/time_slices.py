@@ -18,6 +18,7 @@ from draftmark.model.cells.grid_access import (
 from draftmark.model.cells.key_grids import KeyGrids
 from draftmark.model.cells.marginals import CERTAIN, CUT, EDGE, get_count_limits
 from draftmark.model.cells.request import Request
+from draftmark.model.cells.residuals import measure_excess
 from draftmark.model.cells.table_trends import MEAN_SERIES, VALID_SERIES, follow_share
 from draftmark.model.cells.time_groups import WHOLE_SHARE
 from draftmark.model.format.bins import RANGE_CUT_COUNT
@@ -157,18 +158,7 @@ def _compute_trend_variance(
 @compile_inline
 def _measure_spike(sums: np.ndarray, counts: np.ndarray, bucket: int, row_variance: float) -> float:
     """Return the square of how far a bucket's mean stands out on both sides, as far as that rivals their own means."""
-    mean, rise, fall = sums[bucket] / (widen_value(counts[bucket]) + TINY), np.inf, np.inf
-    for direction in (-1, 1):
-        low, high = np.inf, -np.inf
-        for neighbor in (bucket + direction, bucket + 2 * direction):  # A spike may span two buckets.
-            if 0 <= neighbor < len(sums):
-                other, has_rows = sums[neighbor] / counts[neighbor], counts[neighbor] > 0
-                low, high = (
-                    min(low, select_values(has_rows, other, low)),
-                    max(high, select_values(has_rows, other, high)),
-                )
-        rise = min(rise, select_values(low <= high, mean - low, rise))
-        fall = min(fall, select_values(low <= high, high - mean, fall))
+    mean, (rise, fall) = sums[bucket] / (widen_value(counts[bucket]) + TINY), measure_excess(sums, counts, bucket)
     square, baseline = max(rise, fall, 0) ** 2, select_values(rise > fall, mean - rise, mean + fall)
     return square**2 / (square + baseline**2 + 0.05 * row_variance + TINY)
 

@@ -7,7 +7,7 @@ from itertools import chain, islice
 
 import numpy as np
 
-from draftmark.model.cells.assumed_keys import add_assumed_groups
+from draftmark.model.cells.assumed_keys import add_assumed_groups, add_sampling_errors
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import GROUP
 from draftmark.model.columns import NULL_VALUE
@@ -136,6 +136,9 @@ class FilterPlan:
             delta.add_exact_rows(table, operand, groups)
         if first_assumed_keys:
             self._add_assumed_keys(first_assumed_keys, table, operand, groups, constants)
+        rates = [float(window.model.mixture.sample.rate) for window in self.mixtures if window.has_unlocated_rows()]
+        if rates and constants.evidence:
+            add_sampling_errors(groups[:-1].reshape(-1), 1 / min(rates))
         return groups[:-1].reshape(-1)
 
     def _add_assumed_keys(

@@ -12,10 +12,11 @@ from draftmark.model.cells.constants import ErrorConstants, pack_constants
 from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import ScaledMeasure
 from draftmark.model.cells.parts import Part, add_exact_cells
+from draftmark.model.cells.sampled_patterns import MAX_TESTED_KEY_COUNT
 from draftmark.model.cells.time_groups import CUT_VARIANCE, ROWS, TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.columns import LOWEST_NUMBER
 from draftmark.model.format.bins import RANGE_CUT_COUNT
-from draftmark.model.format.model import ARRIVALS, PROFILE, TOTALS
+from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, TOTALS
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.lazy import LazyProperty
@@ -34,11 +35,25 @@ from draftmark.query_budget import check_budget
 _MIN_UNSAMPLED_TIME_SHARE = 0.1
 _PERIODIC_EDGE_ERROR = 0.25  # Of the sum of n * s * (1 - s) over the buckets that periodic times cut at the share s.
 _MIN_MEASURED_BUCKET_COUNT = 8  # With fewer, the rates of the table divide most of a key's rows in a time range.
+_MAX_RARE_SHARE = 0.01  # Of a window's rows.
+_MAX_CUT_SHARE = 0.5  # See `_measure_cut_share`.
 _NO_MASK = np.empty((0, 2), np.uint64)
+_NO_KEYS = np.empty(0, np.uint16)
 
 
 def _has_cut_bins(filters: WindowFilters) -> bool:
     return any(shares @ (1 - shares) for shares in filters.pass_shares.values())
+
+
+def _measure_cut_share(filters: WindowFilters, column: int, level: int) -> float:
+    """Return the failing share of the bins of `level`, averaged over the rows that pass the filter on `column`."""
+    mixture = filters.model.mixture
+    bins, counts = (
+        mixture.structure.encoding.columns[column].levels.map_fine_bins(level),
+        mixture.fine_bins[column].counts,
+    )
+    passing_counts = np.bincount(bins, counts * filters.pass_shares[column])
+    return 1 - passing_counts @ (passing_counts / np.bincount(bins, counts).clip(1)) / passing_counts.sum()
 
 
 class WindowPlan:
@@ -145,6 +160,21 @@ class WindowPlan:
         key_count = max(key_count, int(tiers["key_count"] @ np.logical_and.accumulate(is_measured)))
         return key_count if key_count <= self.keys[-1] else None
 
+    def has_unlocated_rows(self) -> bool:
+        """Return whether the matching rows are rare, and the bins of not even the largest key show their groups."""
+        tiers, filters, is_whole = self.family.marginals.tiers, self.filters, self._time_groups.is_whole
+        if is_whole and self.family_index == 0 and self.part_count == 1:
+            return False
+        max_count = _MAX_RARE_SHARE * self.model.mixture.time_grid.row_counts.item(0)
+        rare_columns = [column for column, count in filters.pass_counts.items() if 0 < count < max_count]
+        if not self.restriction.positions.keys().isdisjoint(self.restriction.conjunction.grouping.axes):
+            return bool(rare_columns) or self.key_table.row_counts.take(self.keys).sum() < max_count
+        if not rare_columns:
+            return False
+        levels = tiers["bin_levels"][tiers["first_key"].searchsorted(self.keys[0], "right") - 1]
+        level = max(levels[HISTOGRAM if is_whole else COUNTS], 0)
+        return any(_measure_cut_share(filters, column, level) > _MAX_CUT_SHARE for column in rare_columns)
+
     def add_estimates(
         self,
         table: IdTable,
@@ -229,7 +259,8 @@ class WindowPlan:
         conditions, mask = filters.conditions, filters.mask if columns else _NO_MASK
         if columns != list(pass_counts):
             conditions = create_conditions({column: filters.pass_shares[column] for column in columns})
-        sample_weight = uses_sample / self.model.mixture.sample.rate
+        sample_weight, segments = uses_sample / self.model.mixture.sample.rate, self.restriction.conjunction.segments
+        is_tested = len(columns) > 1 and self.family_index > 0 and keys[0] < MAX_TESTED_KEY_COUNT
         part = Part(
             self.family_index,
             keys,
@@ -237,8 +268,10 @@ class WindowPlan:
             conditions,
             mask,
             time_groups,
+            (segments.ranges, segments.groups),
             sample_weight,
             self._shared_weights,
+            self.model.find_sampled_keys(self.family_index, MAX_TESTED_KEY_COUNT) if is_tested else _NO_KEYS,
             other_count,
         )
         if time_groups.is_whole and not columns:

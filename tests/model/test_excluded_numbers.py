@@ -1,0 +1,57 @@
+"""Sums cover if a filter excludes a rare integer with large values, which shares its bins with other integers."""
+
+from functools import cache
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TimeFieldKey
+from tests.model.error_scenarios import SCENARIOS, ScenarioTable
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_misses
+from tests.model.test_concentrated_rows import ROW_COUNT, train_table
+from tests.model.test_key_interactions import compare_cells
+from tests.model.test_key_interactions import train_table as train_scenario
+
+HOUR_KEY = TimeFieldKey("ts", "hour")
+EXCLUSIONS = [((None, 333), (334, None)), ((None, 333),)]
+
+
+@cache
+def build_table(other_depots, factor, is_concentrated=False):
+    """Depot 333 and `other_depots` cost `factor` times the rest. 333 may have only one carrier and one hour."""
+    random = np.random.default_rng(4)
+    depots, lanes, carriers = (draw_zipf(random, count, ROW_COUNT) for count in (400, 2000, 40))
+    costs = np.where(np.isin(depots, [333, *other_depots]), factor, 1) * random.lognormal(5, 0.5, ROW_COUNT)
+    hours, is_moved = random.uniform(0, 24, ROW_COUNT), (depots == 333) & is_concentrated
+    times = START_US + (np.where(is_moved, 5 + hours / 24, hours) * HOUR_US).astype(np.int64)
+    columns = {"lane": encode_text(lanes), "carrier": encode_text(np.where(is_moved, 7, carriers)), "depot": depots}
+    return train_table(columns | {"cost": costs, "ts": pa.array(times, pa.timestamp("us"))}, 1)
+
+
+def list_sum_misses(table, ranges, key):
+    return list_misses(*table, Aggregation(RangeCondition("depot", ranges), (key,), (Measure("sum", "cost"),)))
+
+
+@pytest.mark.parametrize("other_depots, factor", [((325,), 8), (range(5, 400, 16), 100)], ids=["neighbor", "all_bins"])
+def test_excluded_number_is_covered_beside_other_expensive_numbers(other_depots, factor):
+    for ranges in EXCLUSIONS:
+        for key in (HOUR_KEY, ColumnKey("carrier"), ColumnKey("lane")):
+            misses, cell_count = list_sum_misses(build_table(other_depots, factor), ranges, key)
+            assert cell_count >= 24 and len(misses) <= 1 + 0.005 * cell_count, (ranges, key)
+
+
+@pytest.mark.parametrize("key, value", [(ColumnKey("carrier"), "7"), (HOUR_KEY, (START_US // HOUR_US + 5) % 24)])
+def test_group_that_holds_all_rows_of_the_excluded_number_is_covered(key, value):
+    for ranges in EXCLUSIONS:
+        misses, cell_count = list_sum_misses(build_table((), 8, is_concentrated=True), ranges, key)
+        assert cell_count >= 24 and (value,) not in [miss[0] for miss in misses], ranges
+
+
+@pytest.mark.xfail(strict=True, reason="one double counts as 2% of its fine bin, in the model and in the sample")
+def test_key_that_holds_all_rows_of_an_excluded_double_is_covered():
+    table = ScenarioTable(np.random.default_rng(1))
+    SCENARIOS["bin_excess"](table)
+    table.x = table.x.astype(np.float64)
+    truth, _, low, high = compare_cells(*train_scenario(table), "SUM(value)", "x <> 175")[:, 3]
+    assert low <= truth <= high
