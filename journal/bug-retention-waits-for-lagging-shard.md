@@ -31,7 +31,7 @@ stamped in the moment of a shard's return can expire early by the length of that
 
 An independent test on clusters with paused and killed nodes found no wrong answer in 1,114 scans.
 
-**Open.** Only the end of a model can become the retained tick. If a table gets no rows on other shards during an outage, its unpublished
-rows on the lagging shard age from the return. Computing the tick instead is the cause of [early deletions](bug-retention-after-outage.md).
-A list of issued ticks in each table's view would be safe, but would refuse more `as_of` on idle tables, and was not built.
-`test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` is expected to fail.
+The fault test (seed 2117) then found rows 8 s overdue after an outage in which their table got no rows on other shards. Only the end of a model could become the
+retained tick, so they aged from the shard's return. The controller now remembers the ticks that it issues while a shard lags, and those serve too, in steps
+of an eighth of the retention. A computed tick would cause [early deletions](bug-retention-after-outage.md). After a change of controller, such rows age from the
+new term's first tick of that outage, or from its end. `test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows it.

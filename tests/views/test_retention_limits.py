@@ -181,8 +181,10 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end of a model can become the retained tick")
-def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(tmp_path, monkeypatch):
+@pytest.mark.parametrize("does_shard_return_first", [False, True])
+def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(
+    tmp_path, monkeypatch, does_shard_return_first
+):
     async def scenario(cluster):
         async def close_reachable_shard(collector, *arguments):
             return None if is_cut else await close_shard(collector, *arguments)
@@ -191,15 +193,28 @@ def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(tmp
             view = await cluster.acquire_view(await cluster.views.read_acknowledged_tick())
             return view.status == "complete" and view
 
+        async def insert_after_issued_tick(schema):
+            tick = await cluster.views.read_acknowledged_tick() - 1
+            monkeypatch.setattr(cluster._writer._dispatcher.get_outbox(0), "_get_issued_tick", lambda: tick)
+            await cluster.insert_rows(schema, 7)
+
         schema, close_shard = await cluster.create_table(retention_us=30 * HOUR_US), deltas.DeltaCollector._close_shard
         await cluster.acquire_view(await cluster.insert_rows(schema, 100))
         is_cut = True
         monkeypatch.setattr(deltas.DeltaCollector, "_close_shard", close_reachable_shard)
         await cluster.views.acquire_current_view(TIMEOUT_S)
         await cluster.acquire_view(await cluster.insert_rows(schema, 100))
-        await advance_clocks(cluster, monkeypatch, 36)
+        await advance_clocks(cluster, monkeypatch, 6)
+        await advance_clocks(cluster, monkeypatch, 18)
+        await insert_after_issued_tick(schema)
+        is_cut = not does_shard_return_first
+        if does_shard_return_first:
+            assert (await wait_until(acquire_complete_view)).count_rows(schema) == 207
+        await advance_clocks(cluster, monkeypatch, 13)
         is_cut = False
-        assert (await wait_until(acquire_complete_view)).count_rows(schema) == 0
+        view = await wait_until(acquire_complete_view)
+        assert does_shard_return_first or view.count_rows(schema) == 7
+        await wait_for_row_count(cluster.views, schema, 7)
 
     run_scenario(tmp_path, scenario, node_count=1)
 

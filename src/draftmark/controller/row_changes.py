@@ -29,7 +29,7 @@ class RowChange:
     def is_outdated(self, table: TableView, clock: ClockRecord) -> bool:
         """Return whether a job has since built a window that must be split, or the rows to drop have expired."""
         if self.retained_tick:
-            return all(model.rows.end.tick != self.retained_tick for model in table.models)
+            return not table.can_retain_from(self.retained_tick)
         planned = [rows for rows, _ in self.replacements]
         return any(
             clock.measure_span_us(rows.start.tick, rows.end.tick) > self.max_span_us

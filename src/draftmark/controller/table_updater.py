@@ -7,6 +7,7 @@ A successor that would keep expired rows in the view after a shard's outage is d
 """
 
 import asyncio
+import bisect
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -39,6 +40,8 @@ logger = logging.getLogger(__name__)
 _MAX_KEY_LIMIT_RATIO = 2
 # The default limit follows the controller host's memory. A failover to a similar host must not retrain a table.
 _DEFAULT_KEY_LIMIT_TOLERANCE = 1.1
+_MIN_LAG_TICK_INTERVAL_US = 1_000_000
+_MAX_LAG_TICK_COUNT = 10_000
 
 
 @dataclass(frozen=True)
@@ -48,14 +51,35 @@ class _Pipeline:
     deltas: DeltaScheduler
     trainer: Trainer
     clock: ClusterClock
+    lag_ticks: list[
+        int
+    ]  # Ticks of this term at which a shard lagged. Unlike a computed one, each bounds arrival times.
 
     def advance_view(
         self, schema: TableSchema, table: TableView, job: DeltaJob | None, cut: Cut, max_expiry_tick: int
     ) -> TableView:
         table = self.deltas.apply_results(schema.table_id, table, job)
-        if schema.retention_us is not None:
-            table = table.drop_models(min(self.compute_expiry_tick(schema, cut), max_expiry_tick), cut)
+        table = self.drop_expired_rows(schema, table, cut, max_expiry_tick)
         return self.trainer.apply_results(schema, table, cut)
+
+    def drop_expired_rows(self, schema: TableSchema, table: TableView, cut: Cut, max_expiry_tick: int) -> TableView:
+        if schema.retention_us is None:
+            return table
+        tick, step_us = min(self.compute_expiry_tick(schema, cut), max_expiry_tick), _get_step_us(schema)
+        return table.drop_models(tick, cut).drop_lagging_rows(self._find_lag_tick(tick), cut, step_us)
+
+    def find_overdue_tick(self, schema: TableSchema, table: TableView, cut: Cut) -> int:
+        tick = self.compute_expiry_tick(schema, cut)
+        return tick and table.find_overdue_tick(tick, self._find_lag_tick(tick), _get_step_us(schema))
+
+    def record_cut(self, cut: Cut) -> None:
+        if cut.lagging_ticks and cut.tick >= self._find_lag_tick(cut.tick) + _MIN_LAG_TICK_INTERVAL_US:
+            self.lag_ticks.append(cut.tick)
+            if len(self.lag_ticks) > _MAX_LAG_TICK_COUNT:
+                del self.lag_ticks[1::2]
+
+    def _find_lag_tick(self, max_tick: int) -> int:
+        return self.lag_ticks[index - 1] if (index := bisect.bisect(self.lag_ticks, max_tick)) else 0
 
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
         if not schema.retention_us or schema.is_restoring:
@@ -71,6 +95,10 @@ class _Pipeline:
     def cancel_jobs(self, table_id: str) -> None:
         self.deltas.cancel_late_jobs(table_id)
         self.trainer.cancel_table_jobs(table_id)
+
+
+def _get_step_us(schema: TableSchema) -> int:
+    return max((schema.retention_us or 0) // WINDOWS_PER_RETENTION, 1)
 
 
 def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None]:
@@ -98,6 +126,7 @@ class TableUpdater:
                 DeltaScheduler(context, suspects, expedite_tick),
                 Trainer(context, suspects, is_prefetched, expedite_tick, clock),
                 clock,
+                [],
             )
             for _ in range(2)
         )
@@ -156,6 +185,7 @@ class TableUpdater:
         """
         served_job, successor_job = (each.get(schema.table_id) for each in jobs)
         previous = table
+        self._served.record_cut(cut)
         if table.group_columns is None:
             initial = served_job.request.schema if served_job and not table.coarsening else schema
             table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
@@ -178,9 +208,9 @@ class TableUpdater:
         cut: Cut,
     ) -> TableView:
         expiry_tick = self._served.compute_expiry_tick(schema, cut)
-        expired = table.drop_models(expiry_tick, cut)
+        expired = self._served.drop_expired_rows(schema, table, cut, cut.tick)
         # Only a successor can drop these rows, and it must not wait for the retraining of all others.
-        has_overdue_rows = not cut.lagging_ticks and expired.find_overdue_tick(expiry_tick) > 0
+        has_overdue_rows = not cut.lagging_ticks and self._served.find_overdue_tick(schema, expired, cut) > 0
         # A returning shard counts its rows once for both versions, so their retained ticks must not pass it.
         successor = table.successor and self._successors.advance_view(
             schema, table.successor, successor_job, cut, cut.min_tick
@@ -262,7 +292,7 @@ class TableUpdater:
         is_needed = schema.deletion_count > newest.deletions.count or has_shorter_retention(schema, newest)
         is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
         is_changing = is_needed or table.successor
-        overdue_tick = 0 if is_changing else table.find_overdue_tick(self._served.compute_expiry_tick(schema, cut))
+        overdue_tick = 0 if is_changing else self._served.find_overdue_tick(schema, table, cut)
         if (is_needed or overdue_tick) and not is_blocked:
             planning = self._plan_row_change(schema, newest, cut.tick, overdue_tick)
             self._row_changes[schema.table_id] = asyncio.create_task(planning)

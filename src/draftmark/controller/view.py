@@ -50,6 +50,13 @@ class RowRange(msgspec.Struct, frozen=True, array_like=True):
     def spans_shard(self, shard_id: int) -> bool:
         return self.start.get_tick(shard_id) < self.end.get_tick(shard_id)
 
+    @property
+    def oldest_tick(self) -> int:
+        """Every row is after it. It precedes `start.tick` if the range has the rows of a shard that had lagged."""
+        return min(
+            [self.start.tick, *(tick for key, tick in self.start.lagging_ticks.items() if self.spans_shard(key))]
+        )
+
     def trim_start(self, tick: int) -> "RowRange":
         """Return the range without its rows through `tick`, which only lagging shards have. `row_count` stays."""
         return RowRange(self.start.advance_lagging_ticks(tick), self.end.advance_lagging_ticks(tick), self.row_count)
@@ -214,9 +221,32 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
             next_start_tick = min([next_start_tick, *returned_ticks])
         return self
 
-    def find_overdue_tick(self, expiry_tick: int) -> int:
-        """Return the end of the last expired model that `drop_models` had to keep, or 0."""
-        return max((model.rows.end.tick for model in self.models if model.rows.end.tick <= expiry_tick), default=0)
+    def drop_lagging_rows(self, lag_tick: int, cut: Cut, step_us: int) -> "TableView":
+        """Let the rows of lagging shards expire through `lag_tick`, although no model ends there."""
+        is_due = lag_tick >= max(cut.min_tick, self.retained_tick) + step_us
+        if is_due and all(model.rows.oldest_tick >= lag_tick for model in self.models):
+            return msgspec.structs.replace(self, retained_tick=lag_tick)
+        return self
+
+    def find_overdue_tick(self, expiry_tick: int, lag_tick: int, step_us: int) -> int:
+        """Return the last tick with expired rows that `drop_models` had to keep, or 0.
+
+        That is the end of a model, or a tick of an outage whose rows make a model span over `step_us`.
+        """
+        ticks = [model.rows.end.tick for model in self.models if model.rows.end.tick <= expiry_tick]
+        for rows in (model.rows for model in self.models if model.rows.start.lagging_ticks):
+            oldest_tick = max(rows.oldest_tick, self.retained_tick)
+            if oldest_tick < rows.start.tick <= expiry_tick and rows.end.tick - oldest_tick > step_us:
+                ticks.append(rows.start.tick)
+            if oldest_tick + step_us <= lag_tick < rows.start.tick:
+                ticks.append(lag_tick)
+        return max(filter(self.can_retain_from, ticks), default=0)
+
+    def can_retain_from(self, tick: int) -> bool:
+        """Return whether `tick` is after `retained_tick`, and divides only the rows of shards that had lagged."""
+        return tick > self.retained_tick and not any(
+            each.rows.start.tick < tick < each.rows.end.tick for each in self.models
+        )
 
     def record_expiry(self, previous: "TableView", tick: int) -> "TableView":
         """Return this view, which replaces `previous` at `tick`, with the expiries through `tick`."""
