@@ -34,4 +34,5 @@ An independent test on clusters with paused and killed nodes found no wrong answ
 The fault test (seed 2117) then found rows 8 s overdue after an outage in which their table got no rows on other shards. Only the end of a model could become the
 retained tick, so they aged from the shard's return. The controller now remembers the ticks that it issues while a shard lags, and those serve too, in steps
 of an eighth of the retention. A computed tick would cause [early deletions](bug-retention-after-outage.md). After a change of controller, such rows age from the
-new term's first tick of that outage, or from its end. `test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows it.
+new term's first tick of that outage, or from its end. `test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows it; its case with a new term
+is expected to fail, as the ticks are not stored.

@@ -181,9 +181,15 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.parametrize("does_shard_return_first", [False, True])
+NEW_TERM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new controller lacks the outage's ticks")
+
+
+@pytest.mark.parametrize(
+    ("does_shard_return_first", "has_new_term"),
+    [(False, False), (True, False), pytest.param(False, True, marks=NEW_TERM)],
+)
 def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(
-    tmp_path, monkeypatch, does_shard_return_first
+    tmp_path, monkeypatch, does_shard_return_first, has_new_term
 ):
     async def scenario(cluster):
         async def close_reachable_shard(collector, *arguments):
@@ -207,6 +213,8 @@ def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(
         await advance_clocks(cluster, monkeypatch, 6)
         await advance_clocks(cluster, monkeypatch, 18)
         await insert_after_issued_tick(schema)
+        if has_new_term:
+            await cluster.restart_nodes()
         is_cut = not does_shard_return_first
         if does_shard_return_first:
             assert (await wait_until(acquire_complete_view)).count_rows(schema) == 207
