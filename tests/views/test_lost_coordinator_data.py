@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, closing, nullcontext
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
@@ -19,8 +19,17 @@ from draftmark.controller.view import RECOVERY_VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator import copies
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import open_context
+from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.memory import MemoryCoordinator
-from draftmark.coordinator.records import REFUSAL_KEY, TICK_KEY, VIEW_KEY, decode_record
+from draftmark.coordinator.records import (
+    REFUSAL_KEY,
+    TICK_KEY,
+    VIEW_KEY,
+    NodeRecord,
+    decode_record,
+    encode_record,
+    get_node_key,
+)
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.ingest.routing_maps import RoutingMaps
@@ -419,3 +428,27 @@ def test_rebuild_without_a_quorum_of_a_shard_publishes_no_view_until_it_returns(
         await wait_until(partial(cluster.coordinator.read_entry, VIEW_KEY))
 
     run_scenario(tmp_path, scenario, node_count=5)
+
+
+@pytest.mark.parametrize("state", ["current", "older", "diverged"])
+def test_copy_that_version_0_3_wrote_after_the_upgrade_is_compared_by_its_entries(tmp_path, state):
+    async def run():
+        coordinator, directory = MemoryCoordinator(), DataDirectory(tmp_path)
+        await create_or_join_cluster(coordinator)
+        node = encode_record(NodeRecord("node-0", "host", "127.0.0.1:1"))
+        await coordinator.commit_transaction({}, {get_node_key("node-0"): node, "streams/t/deleted": b"1"})
+        before = await coordinator.read_prefix("")
+        await coordinator.commit_transaction({}, {"streams/t/name": b"1"})
+        copy = await coordinator.read_prefix("")
+        with closing(EntryDatabase(directory.coordinator_copy_path)) as database:
+            database.write_changes(copy, copy.revision)
+            database._connection.executescript("ALTER TABLE state DROP COLUMN checksum; PRAGMA user_version = 1")
+        if state != "current":
+            coordinator = MemoryCoordinator(dict(before), before.revision)
+        if state != "older":
+            await coordinator.commit_transaction({}, {"streams/t/other": b"1", "streams/t/deleted": None})
+            await coordinator.commit_transaction({}, {"streams/t/name": b"2"})
+        await verify_coordinator(SimpleNamespace(coordinator=coordinator, process_name="node-0"), directory)
+
+    with nullcontext() if state == "current" else pytest.raises(DraftmarkError, match="older than the nodes'"):
+        asyncio.run(run())

@@ -47,6 +47,10 @@ class EntryDatabase:
             code = ErrorCode.CORRUPT_DATA if is_corrupt else ErrorCode.UNAVAILABLE
             raise DraftmarkError(code, f"cannot open {database_file}: {error}") from None
 
+    @property
+    def is_current_version(self) -> bool:
+        return self._version == _SCHEMA_VERSION
+
     def read_snapshot(self) -> Snapshot:
         (revision,) = self._connection.execute("SELECT revision FROM state").fetchone()
         entries = {key: Entry(*rest) for key, *rest in self._connection.execute("SELECT * FROM entries")}

@@ -66,20 +66,34 @@ async def _write_records(path: Path, records: ShardRecords) -> None:
 
 def read_copy(path: Path) -> Snapshot:
     """Return an empty snapshot if the file is absent or unreadable."""
+    return read_versioned_copy(path)[0]
+
+
+def read_versioned_copy(path: Path) -> tuple[Snapshot, bool]:
+    """Also return whether this version wrote the file. Version 0.3.0 records nothing under COPY_REVISIONS_PREFIX."""
     if path.exists():
         try:
             with contextlib.closing(EntryDatabase(path)) as database:
                 if INCARNATION_KEY in (snapshot := database.read_snapshot()):
-                    return snapshot
+                    return snapshot, database.is_current_version
         except (DraftmarkError, sqlite3.Error) as error:
             logger.error("the copy of the coordinator's records is unreadable: %s", error)
-    return Snapshot()
+    return Snapshot(), False
 
 
 async def require_copy_revision(context: ProcessContext, entry: Entry | None, copy_revision: int) -> None:
     """`entry` is this node's under COPY_REVISIONS_PREFIX."""
     if (decode_record(entry.value, int) if entry else 0) < copy_revision:
         await refuse_coordinator(context.coordinator, f"{context.process_name} has a copy of revision {copy_revision}")
+
+
+async def require_copy_history(context: ProcessContext, copy: Snapshot) -> None:
+    """The coordinator must have reached `copy.revision`, and `copy` must have every entry that is unchanged since."""
+    snapshot = await context.coordinator.read_prefix("")
+    if snapshot.revision < copy.revision or any(
+        entry.revision <= copy.revision and entry != copy.get(key) for key, entry in snapshot.items()
+    ):
+        await refuse_coordinator(context.coordinator, f"{context.process_name} has a copy of revision {copy.revision}")
 
 
 class ShardRecordFile:

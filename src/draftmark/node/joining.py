@@ -30,6 +30,8 @@ from draftmark.node.coordinator_copy import (
     VIEW_RECORD_NAME,
     read_copy,
     read_shard_records,
+    read_versioned_copy,
+    require_copy_history,
     require_copy_revision,
 )
 from draftmark.node.data_directory import DataDirectory
@@ -96,12 +98,12 @@ async def join_cluster(config: NodeConfig, directory: DataDirectory, coordinator
 
 async def verify_coordinator(context: ProcessContext, directory: DataDirectory) -> None:
     """Refuse a coordinator that lacks a write of which `directory` has evidence. Call it before any file changes."""
-    copy = await run_disk_io(read_copy, directory.coordinator_copy_path)
+    copy, is_recorded = await run_disk_io(read_versioned_copy, directory.coordinator_copy_path)
     paths = (directory.shard_records_path, directory.path / NODE_RECORDS_NAME)
     files = [records for path in paths if (records := await run_disk_io(read_shard_records, path))]
     while True:
         try:
-            return await _compare_with_coordinator(context, copy, files)
+            return await _compare_with_coordinator(context, copy, is_recorded, files)
         except DraftmarkError as error:
             if not error.retryable:
                 raise
@@ -109,7 +111,9 @@ async def verify_coordinator(context: ProcessContext, directory: DataDirectory) 
             await asyncio.sleep(_RETRY_DELAY_S)
 
 
-async def _compare_with_coordinator(context: ProcessContext, copy: Snapshot, files: list[ShardRecords]) -> None:
+async def _compare_with_coordinator(
+    context: ProcessContext, copy: Snapshot, is_recorded: bool, files: list[ShardRecords]
+) -> None:
     coordinator, node_id = context.coordinator, context.process_name
     if (incarnation := await coordinator.read_entry(INCARNATION_KEY)) is None:
         return
@@ -119,8 +123,11 @@ async def _compare_with_coordinator(context: ProcessContext, copy: Snapshot, fil
         files = [*files, ShardRecords(copy_incarnation, {key: copy[key] for key in copy.keys() & {TICK_KEY}})]
         is_own_copy = get_node_key(node_id) in copy  # A renamed directory may have lost its identity.
         if is_own_copy and parse_incarnation(copy_incarnation) == current and not needs_upgrade(copy_incarnation):
-            entry = await coordinator.read_entry(COPY_REVISIONS_PREFIX + node_id)
-            await require_copy_revision(context, entry, copy.revision)
+            if is_recorded:
+                entry = await coordinator.read_entry(COPY_REVISIONS_PREFIX + node_id)
+                await require_copy_revision(context, entry, copy.revision)
+            else:  # The node ran version 0.3.0 until after another had upgraded the cluster.
+                await require_copy_history(context, copy)
     tick = await coordinator.read_entry(TICK_KEY)
     for records in files:
         stored = parse_incarnation(records.incarnation)
