@@ -1,11 +1,17 @@
 """When the status says that any one node may stop."""
 
 import asyncio
+from types import SimpleNamespace
+
+import pytest
 
 from draftmark.cluster import admin, status
 from draftmark.cluster.status import collect_status
+from draftmark.controller.health import list_under_replicated_shards
 from draftmark.controller.publisher import Publisher
+from draftmark.controller.view import Manifest
 from draftmark.coordinator.context import open_context
+from draftmark.coordinator.records import NodeRecord
 from draftmark.replication.client import ShardClient
 from draftmark.storage.model_transfer import FileDistributor
 from tests import waiting
@@ -58,3 +64,26 @@ def test_cluster_is_unhealthy_while_its_watermark_stalls(tmp_path, monkeypatch):
         await wait_until(lambda: has_problems([]))
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+@pytest.mark.parametrize(
+    ("node_ids", "down_ids", "is_safe"),
+    [
+        ("aa0 bb0 cc0", "", True),
+        ("aa0 bb0 cc0 dd0", "dd0", True),
+        ("aa0 bb0 cc0 dd0 ee0", "ee0", True),
+        ("aa0 bb0 cc0 dd0 ee0", "dd0 ee0", False),
+        ("aa0 aa1 aa2 aa3 aa4", "aa3 aa4", False),
+        ("aa0 aa1 bb0 bb1 cc0 cc1 dd0 ee0", "dd0 ee0", False),
+        ("aa0 ab0 bc0 bd0 ce0", "ce0", True),
+        ("aa0 ab0 bc0 cd0", "cd0", False),
+        ("aa0", "", True),
+    ],
+)
+def test_all_shards_count_while_one_stop_would_leave_too_few_copies_of_the_coordinator(node_ids, down_ids, is_safe):
+    """A node id consists of one character each for the zone, the host and the node."""
+    nodes = {key: NodeRecord(key, key[:2], key, zone=key[0]) for key in node_ids.split()}
+    reports = {key: key not in down_ids for key in nodes}
+    survey = SimpleNamespace(reports=reports, list_under_replicated_shards=lambda _: [])
+    topology = SimpleNamespace(nodes=nodes, shards={0: None, 1: None})
+    assert list_under_replicated_shards(survey, topology, Manifest()) == ([] if is_safe else [0, 1])

@@ -4,6 +4,7 @@ from typing import Literal
 
 from draftmark.controller.view import VIEW_KEY, Manifest, ModelKind, TableView, ViewRecord, decode_manifest, decode_view
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.copies import can_copy_after_stop
 from draftmark.coordinator.topology import Topology
 from draftmark.replication.survey import Survey
 from draftmark.storage.model_files import FileReference
@@ -41,8 +42,13 @@ def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
 
 
 def list_under_replicated_shards(survey: Survey, topology: Topology, manifest: Manifest) -> list[int]:
-    """A model can cover the rows of any shard, so all count while a model file has a single copy and could have two."""
+    """A model can cover the rows of any shard, so all count while a model file has a single copy and could have two.
+
+    All count too while nodes are down, and one more stop would leave too few to copy the coordinator's records.
+    """
     up_ids = {node_id for node_id in topology.nodes if survey.reports.get(node_id)}
+    if 3 <= len(up_ids) < len(topology.nodes) and not can_copy_after_stop(topology, up_ids):
+        return sorted(topology.shards)
     required_count = min(MIN_COPY_COUNT, sum(not topology.nodes[node_id].is_draining for node_id in up_ids))
     # A file without holders is on any node. The shards of a holder that is down count by themselves.
     if any(0 < len(file.holders) < required_count for file in manifest.iterate_files()):

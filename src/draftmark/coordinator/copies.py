@@ -59,6 +59,29 @@ def _count_reachable_domains(domains: Mapping[str, str], unreachable_ids: set[st
     return count_domains(domains, domains.keys() - unreachable_ids)
 
 
+def _rank_holders(topology: Topology) -> dict[str, str]:
+    """Return the domain of each node that may hold a copy, in order of preference.
+
+    It alternates between the domains. Hashing avoids hosts with adjacent names, which tend to share a rack.
+    """
+    domains = assign_failure_domains(topology.nodes.values())
+    counters: defaultdict[str, itertools.count[int]] = defaultdict(itertools.count)
+    node_ids = sorted(domains, key=lambda node_id: (zlib.crc32(node_id.encode()), node_id))
+    node_ids.sort(key=lambda node_id: next(counters[domains[node_id]]))
+    return {node_id: domains[node_id] for node_id in node_ids[:_MAX_HOLDER_COUNT]}
+
+
+def can_copy_after_stop(topology: Topology, up_ids: set[str]) -> bool:
+    """Return whether writes get their copies without any one of `up_ids`, or any one host if those are on three."""
+    holders, down_ids = _rank_holders(topology), topology.nodes.keys() - up_ids
+    ids_by_host: defaultdict[str, set[str]] = defaultdict(set)
+    for node_id in up_ids:
+        ids_by_host[topology.nodes[node_id].host_id].add(node_id)
+    stops = ids_by_host.values() if len(ids_by_host) >= 3 else [{node_id} for node_id in up_ids]
+    copy_count = compute_copy_count(holders)
+    return all(_count_reachable_domains(holders, down_ids | node_ids) >= copy_count for node_ids in stops)
+
+
 class CopyClient:
     """All clients prefer the same holders of copies, whose updates are therefore incremental."""
 
@@ -109,7 +132,7 @@ class CopyClient:
 
     async def _list_missing_holders(self) -> list[str]:
         """Return no node if the coordinator is accepted. Once all have answered, no other evidence can appear."""
-        topology, domains = self._topology, self._rank_holders()
+        topology, domains = self._topology, _rank_holders(self._topology)
         node_ids = {each.members[0] for each in topology.epochs.values() if each.generation and len(each.members) == 1}
         node_ids.update(domains, [topology.controller.node_id] if topology.controller else [])
         evidence: dict[str, str] = {}
@@ -139,7 +162,7 @@ class CopyClient:
         While too few failure domains are reachable, only the view is stored, in all of them, so that answers continue.
         The result then has the nodes of the other domains.
         """
-        holders = self._rank_holders()
+        holders = _rank_holders(self._topology)
         if _count_reachable_domains(holders, get_unreachable_ids()) >= compute_copy_count(holders):
             await self.wait_for_copies(revision)
         stored = await self._call_nodes(COPY_VIEW, (self._incarnation, view), get_unreachable_ids)
@@ -159,7 +182,7 @@ class CopyClient:
         get_unreachable_ids: Callable[[], set[str]] = set,
     ) -> dict[str, ResponseT]:
         """Call one node more than required, and another after each failure and each _HEDGE_AFTER_S."""
-        domains, unreachable_ids = self._rank_holders(), get_unreachable_ids()
+        domains, unreachable_ids = _rank_holders(self._topology), get_unreachable_ids()
         copy_count = compute_copy_count(domains)
         unused_nodes = [self._topology.nodes[node_id] for node_id in domains if node_id not in unreachable_ids]
         pending: dict[asyncio.Task[ResponseT], str] = {}
@@ -185,17 +208,6 @@ class CopyClient:
         finally:
             await cancel_tasks(pending)
         return responses
-
-    def _rank_holders(self) -> dict[str, str]:
-        """Return the domain of each node that may hold a copy, in order of preference.
-
-        It alternates between the domains. Hashing avoids hosts with adjacent names, which tend to share a rack.
-        """
-        domains = assign_failure_domains(self._topology.nodes.values())
-        counters: defaultdict[str, itertools.count[int]] = defaultdict(itertools.count)
-        node_ids = sorted(domains, key=lambda node_id: (zlib.crc32(node_id.encode()), node_id))
-        node_ids.sort(key=lambda node_id: next(counters[domains[node_id]]))
-        return {node_id: domains[node_id] for node_id in node_ids[:_MAX_HOLDER_COUNT]}
 
 
 class CopiedCoordinator:
