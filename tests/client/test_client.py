@@ -21,6 +21,7 @@ import pytest
 
 import draftmark
 from draftmark.client import batching, connection
+from draftmark.errors import ErrorCode
 
 
 @pytest.fixture
@@ -238,6 +239,14 @@ CATEGORIES = [[f"{prefix}{n:02}" for n in range(100)] for prefix in "ab"]
         ("TEXT", {"x": np.array(["a\0b"])}, "NUL"),
         ("TEXT", {"x": [{8, 1}]}, ["[1,8]"]),
         ("FLOAT8", {"x": [np.float16(0.5), 2]}, [0.5, 2.0]),
+        ("FLOAT8", {"x": [3, np.longdouble(0.5)]}, [3.0, 0.5]),
+        ("TEXT", {"x": [3, Decimal("1.25"), None]}, ["3", "1.25", None]),
+        ("TEXT", pd.DataFrame({"x": [Decimal("1.5"), Decimal("1.250"), np.nan]}), ["1.5", "1.250", None]),
+        ("TEXT", {"x": [3, uuid.UUID(int=1)]}, "UUID, int are mixed"),
+        ("TEXT", pd.DataFrame({"x": [uuid.UUID(int=1), np.nan]}), [str(uuid.UUID(int=1)), None]),
+        ("FLOAT8", {"x": [3, np.complex64(1 + 2j)]}, "cannot be converted"),
+        ("BIGINT", {"x": [Decimal("1.000"), 2**60 + 1]}, [1, 2**60 + 1]),
+        ("TIMESTAMP", {"x": [np.datetime64(TIME), np.int64(1)]}, "datetime, int are mixed"),
         ("TIMESTAMP", pd.DataFrame({"x": [TIME, 1_799_000_000]}), "datetime, int are mixed"),
         ("DATE", pd.DataFrame({"x": pd.to_datetime([SUMMER_DAY]).tz_localize("Europe/Berlin")}), [SUMMER_DAY]),
         ("DATE", pd.DataFrame({"x": OFFSET_TIMES}), [TIME.date(), SUMMER_DAY]),
@@ -261,3 +270,44 @@ def test_data_frame_has_the_values_of_the_answer(client):
     frame = client.query(sql, mode="exact").to_pandas()
     assert frame["id"].tolist() == [2**53 + 1, pd.NA]
     assert frame["max"].to_numpy().tolist() == [[9.5, "a"], [100.25, "b"]]
+
+
+@pytest.mark.parametrize("row_count", [2, 2_000])
+def test_decimal_mark_of_strings_does_not_apply_to_decimals(client, small_parts, row_count):
+    client.query(f"CREATE TABLE client_marks_{row_count} (x NUMERIC(9, 3), y FLOAT8)")
+    rows = {"x": [Decimal("1.250"), 2] * (row_count // 2), "y": ["0,5"] * row_count}
+    client.insert(f"client_marks_{row_count}", rows)
+    answer = client.query(f"SELECT MIN(x) FROM client_marks_{row_count}", mode="exact")
+    assert answer.rows[0][0] == Decimal("1.25")
+
+
+def test_retry_under_the_key_of_the_error_stores_no_row_twice(client, small_parts, monkeypatch):
+    client.query("CREATE TABLE client_notes (x BIGINT)")
+    rows, send_request = pa.table({"x": range(3_000)}), client._transport.send_request
+
+    def fail_last_part(method, path, body=None, headers=None, **options):
+        if headers and headers.get("Idempotency-Key", "").endswith("/2"):
+            raise draftmark.DraftmarkError(ErrorCode.UNAVAILABLE, "interrupted")
+        return send_request(method, path, body, headers, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(draftmark.DraftmarkError) as error:
+        patch.setattr(client._transport, "send_request", fail_last_part)
+        client.insert("client_notes", rows)
+    (note,) = error.value.__notes__
+    client.insert("client_notes", rows, note.split("'")[1])
+    assert count_rows(client, "client_notes") == 3_000
+
+
+def test_user_name_and_password_need_not_be_ascii(cluster, client):
+    client.query("CREATE USER \"jörg\" PASSWORD 'größer als 密码' ROLE reader")
+    with draftmark.connect(cluster.gateways[0].http_url, "jörg:größer als 密码") as user_client:
+        assert user_client.query("SELECT 1").rows[0][0] == 1
+    client.query('DROP USER "jörg"')
+
+
+@pytest.mark.parametrize("name", ["client_{2027}", ".", "..", "client/%2E?#"])
+def test_every_table_name_takes_inserts(client, name):
+    client.query(f'CREATE TABLE "{name}" (x BIGINT)')
+    assert client.insert(name, {"x": [1]}, "key").row_count == 1
+    assert client.find_used_keys(client.get_table(name), ["key"]) == {"key"}
+    client.query(f'DROP TABLE "{name}"')

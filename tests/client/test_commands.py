@@ -217,6 +217,12 @@ def test_load_reads_prefixes_globs_and_objects_from_s3(run_command, tmp_path, mo
         assert "Loaded 1 rows" in output and "s3://exports/a/day=2/0.parquet: skipped 1 of 1 rows" in output
         assert read_value(run_command, "SELECT SUM(x * day) FROM load_s3", "--mode", "exact") == 20
         assert "s3://exports/c: no such file" in run_command("load", "load_s3", "s3://exports/c", exit_code=1).stderr
+        for key, body in {"b[1].csv": b"x\n1\n", "b1.csv": b"x\n20\n", "c[1]/a.csv": b"x\n300\n"}.items():
+            with file_system.open_output_stream(f"exports/{key}") as stream:
+                stream.write(body)
+        run_command("load", "--create", "load_brackets", "s3://exports/b[1].csv", "s3://exports/c[1]/")
+        assert read_value(run_command, "SELECT SUM(x) FROM load_brackets", "--mode", "exact") == 301
+        assert "Loaded 1 rows" in run_command("load", "load_brackets", "s3://exports/b[12].csv").stdout
         monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
         assert "ACCESS_DENIED" in run_command("load", "load_s3", "s3://exports/a", exit_code=1).stderr
 
@@ -423,3 +429,12 @@ def test_partition_value_that_version_0_3_loaded_is_known(
         CliRunner().invoke(main, ["load", "--directory", str(cluster.directory), name, str(directory)])
         monkeypatch.undo()
     assert read_value(run_command, f"SELECT COUNT(*) FROM {name}", "--mode", "exact") == row_count
+
+
+def test_load_that_is_refused_for_respelled_directories_creates_no_table(run_command, tmp_path):
+    for month in ("1", "01"):
+        (tmp_path / f"month={month}").mkdir()
+        (tmp_path / f"month={month}" / "a.csv").write_text("x\n5\n")
+    result = run_command("load", "--create", "--column-type", "month=BIGINT", "load_refused", tmp_path, exit_code=1)
+    assert "spelled differently" in result.stderr
+    run_command("sql", "CREATE TABLE load_refused (x BIGINT)")

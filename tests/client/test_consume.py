@@ -535,3 +535,44 @@ def test_json_number_with_an_exponent_is_an_integer_in_every_batch(other_value):
     schema = parse_statement("CREATE TABLE t (x BIGINT)").schema
     (rows,), causes = DECODER.decode_values(schema, [b'{"x": 1.23E+11}', b'{"x": %s}' % other_value])
     assert (rows["x"].to_pylist(), causes) == ([123_000_000_000, 1], {})
+
+
+@pytest.mark.parametrize("other_fields", [{}, {"price": "3,50"}])
+def test_decimal_mark_does_not_apply_to_avro_decimals(other_fields):
+    schema = parse_statement("CREATE TABLE t (weight NUMERIC(9, 3), code TEXT, price NUMERIC(9, 2))").schema
+    decimal_type = {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 3}
+    record = {"weight": Decimal("12.500"), "code": Decimal("1.500")} | other_fields
+    fields = [{"name": name, "type": "string" if name in other_fields else decimal_type} for name in record]
+    avro_schema = {"type": "record", "name": "r", "fields": fields}
+    fastavro.schemaless_writer(stream := io.BytesIO(), avro_schema, record)
+    decoder = RecordDecoder(Notation(decimal="comma"), AvroConverter(json.dumps(avro_schema), "").convert_value)
+    (rows,), _ = decoder.decode_values(schema, [stream.getvalue()])
+    assert rows.to_pylist() == [{"weight": 12_500, "code": "1.500", "price": 350 if other_fields else None}]
+
+
+def test_new_stream_reports_the_gap_after_its_skipped_offset(table, producer, consume_until):
+    produce_ids(producer, table, range(12), 900_000)
+    with pytest.raises(DraftmarkError, match=r"but not 1; --skip-to 0 \d+ accepts the loss"):
+        consume_until(lambda position: position.end_offset, {0: 1})
+
+
+def test_topic_of_another_kafka_cluster_needs_a_stream_id(client, table, producer, consume_until, stream):
+    produce_ids(producer, table, range(3))
+    consume_until(lambda position: position.end_offset == 3)
+    mirror = Producer({"test.mock.num.brokers": 1})
+    produce_ids(mirror, table, range(5))
+    metadata = mirror.list_topics(table, 30)
+    (broker,) = metadata.brokers.values()
+
+    def consume_mirror(stream_id, min_offsets):
+        name, deadline_s = f"{format_name_prefix(table, metadata.cluster_id, stream_id)}:0", time.monotonic() + 120
+        properties = {"bootstrap.servers": f"{broker.host}:{broker.port}"}
+        subscription = Subscription(properties, table, uuid.uuid4().hex, None, stream_id, min_offsets)
+        TopicConsumer(client, stream[0], subscription, DECODER).run_rounds(
+            lambda: client.exchange_position(stream[0], name).end_offset == 5 or time.monotonic() > deadline_s
+        )
+
+    with pytest.raises(DraftmarkError, match="Kafka cluster with another id"):
+        consume_mirror("", {})
+    consume_mirror("mirror", {0: 3})
+    assert read_ids(client, table) == list(range(5))

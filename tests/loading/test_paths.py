@@ -117,4 +117,15 @@ def test_glob_that_the_shell_expanded_skips_uncommitted_and_empty_files(capsys, 
     names = [str(write_file("out/a.csv")), str(write_file("out/_b.csv")), str(write_file("out/empty.csv", ""))]
     assert list(open_files([*names, temporary_name], Notation(), True, ExitStack())) == names[:2]
     assert f"out/empty.csv, {temporary_path}" in capsys.readouterr().out
-    assert list(open_files([temporary_name], Notation(), True, ExitStack())) == [str(temporary_path)]
+    with pytest.raises(DraftmarkError, match="no data file"):  # The glob of a failed job has no other match.
+        open_files([temporary_name], Notation(), True, ExitStack())
+
+
+@pytest.mark.parametrize("name", ["latest/a.csv", "latest.csv"])
+def test_path_through_a_link_has_the_partition_values_of_its_target(name):
+    text = "event_time\n2027-01-05\n"
+    expected = read_lanes("lane=E/a.csv", text)
+    Path("latest").symlink_to("lane=E")
+    Path("latest.csv").symlink_to("lane=E/a.csv")
+    assert read_lanes(name, text) == expected
+    assert list(open_files([name, "lane=E"], Notation(), True, ExitStack())) == ["lane=E/a.csv"]

@@ -229,3 +229,38 @@ def test_symbols_tell_names_and_single_values_apart(load_rows):
     with pytest.raises(DraftmarkError, match="in another order"):
         load_rows(definition, f"{part}Margin %,Margin\nb,a\n", repeated_headers="skip")
     assert load_rows("(c TEXT)", "c\nC#\nC++\n") == [("C#",), ("C++",)]
+
+
+@pytest.mark.parametrize(
+    "old_text",
+    [
+        "lane,cost\nCHI,0.5\n",
+        "lane,cost\nCHI,0.5\n\n",
+        "Lane\nCHI\n",
+        "lane;cost\nCHI;0.5\n",
+        "CHI,0.5\n",
+        "lane,note\nCHI,a\n",
+    ],
+)
+def test_rows_above_a_wider_header_are_no_title(load_rows, tmp_path, old_text):
+    text = f"{old_text}lane,cost,note\n" + "DAL,2.5,a\n" * 3
+    with pytest.raises(DraftmarkError, match=r"line 1, .* is above the header"):
+        load_rows("(lane TEXT, cost FLOAT8, note TEXT)", text)
+    with pytest.raises(DraftmarkError, match=r"line 1, .* is above the header"):
+        read_file(tmp_path, text)
+
+
+@pytest.mark.parametrize("header_line", [None, 2])
+def test_lines_above_the_header_are_reported(load_rows, header_line):
+    text, omissions = "Costs, by lane\nlane,cost,note\nDAL,2,a\n", {"the title above line 2, 'Costs, by lane'"}
+    rows = load_rows("(lane TEXT, cost FLOAT8, note TEXT)", text, omissions=omissions, header_line=header_line)
+    assert rows == [("DAL", 2, "a")]
+
+
+@pytest.mark.parametrize(
+    "numbers", [("12345678901234567", "0,5"), ("0,5", "12345678901234567"), ("1", "1 234 567 890 123 456,7")]
+)
+def test_digits_are_checked_before_the_decimal_mark_is_known(tmp_path, numbers):
+    text = "amount;n\n" + "".join(f"{number};1\n" for number in (numbers[0], *["1"] * 1200, numbers[1]))
+    with pytest.raises(DraftmarkError, match="would lose digits"):
+        read_file(tmp_path, text)

@@ -137,3 +137,19 @@ def test_copy_escapes_values(url, options, expected):
 def test_other_forms_of_copy_are_refused(url, sql):
     with psycopg.connect(url) as connection, pytest.raises(psycopg.errors.FeatureNotSupported, match="COPY"):
         connection.execute(sql)
+
+
+@pytest.mark.parametrize("type_name", ["DATE", "TIMESTAMP", "TIMESTAMPTZ"])
+def test_asyncpg_binds_the_first_and_last_dates(cluster, type_name):
+    limits = [date.min, date.max] if type_name == "DATE" else [datetime.min, datetime.max]
+    with draftmark.connect(cluster.gateways[0].http_url, token=cluster.token) as client:
+        client.query(f"CREATE TABLE driver_{type_name} (x {type_name})")
+        client.insert(f"driver_{type_name.lower()}", {"x": [limits[0], limits[0].replace(year=2027), limits[1]]})
+        client.query(f"SELECT COUNT(*) FROM driver_{type_name}")
+
+    async def count_rows():
+        async with asyncpg.create_pool(cluster.gateways[0].postgres_url, min_size=1, max_size=1) as pool:
+            sql = f"SELECT COUNT(*) FROM driver_{type_name} WHERE"
+            return [await pool.fetchval(f"{sql} {item}", *limits) for item in ("x > $1 AND x < $2", "x IN ($1, $2)")]
+
+    assert asyncio.run(count_rows()) == [1, 2]

@@ -23,7 +23,7 @@ from draftmark.cli.load_inputs import (
     quote_identifier,
     validate_files,
 )
-from draftmark.cli.load_keys import derive_file_key, find_started_files, reserve_partitions
+from draftmark.cli.load_keys import derive_file_key, find_started_files, refuse_respelled_files, reserve_partitions
 from draftmark.client import Client
 from draftmark.client.answer import Answer
 from draftmark.client.batching import is_wide_table
@@ -123,6 +123,7 @@ def load(
         _check_declared_types(schema, declared_columns)
         validated_files = validate_files(files, schema, progress)
         if not schema.table_id:
+            refuse_respelled_files(validated_files)
             try:
                 schema = _create_table(client, schema)
             except DraftmarkError as error:

@@ -138,7 +138,7 @@ def _drop_links(paths: dict[str, Path]) -> dict[str, Path]:
     kept_paths = dict(paths)
 
     def rank_name(name: str) -> tuple[int, int]:
-        return -len(partitions[name]), sum(path.is_symlink() for path in paths[name].parents)
+        return -len(partitions[name]), sum(path.is_symlink() for path in (paths[name], *paths[name].parents))
 
     for name in sorted(paths, key=rank_name):
         others = kept_names.setdefault(os.path.realpath(paths[name]), [])

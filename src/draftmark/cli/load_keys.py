@@ -66,6 +66,15 @@ def find_started_files(client: Client, schema: TableSchema, files: list[Validate
     return started_names
 
 
+def refuse_respelled_files(files: list[ValidatedFile]) -> None:
+    """Refuse what `find_started_files` would refuse in a new table, before that table is created."""
+    value_keys = {file.name: _derive_value_key(file, "") for file in files if file.partition_values}
+    value_key_counts = Counter(value_keys.values())
+    for name in (name for name, key in value_keys.items() if value_key_counts[key] > 1):
+        with name_file_in_errors(name):
+            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, _RESPELLED_CAUSE)
+
+
 def reserve_partitions(client: Client, schema: TableSchema, file: ValidatedFile, load_id: str) -> None:
     """Record the file's partition values in empty batches, before any row. A concurrent other choice conflicts.
 

@@ -6,6 +6,7 @@ import threading
 import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from itertools import chain
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -116,6 +117,10 @@ class Client:
         is_keyed = bool(idempotency_key)
         idempotency_key = idempotency_key or uuid.uuid4().hex
         _check_key(idempotency_key)
+        with _name_key_in_errors(idempotency_key):
+            return self._insert_table(table_name, table, idempotency_key, is_keyed)
+
+    def _insert_table(self, table_name: str, table: pa.Table, idempotency_key: str, is_keyed: bool) -> InsertResult:
         if _is_single_request(table):
             return self._send_rows(table_name, "", table, idempotency_key)
         schema = self.get_table(table_name)
@@ -167,11 +172,13 @@ class Client:
         schema = self.get_table(table_name)
         converted = (_convert_rows(schema, batch) for batch in batches)
         used_keys = self.find_used_keys(schema, [idempotency_key, f"{idempotency_key}-0"])
-        if idempotency_key in used_keys:
-            parallelism = 1  # No new part is sent beside one that conflicts.
-        elif used_keys:
-            return self._resume_numbered_batches(schema, converted, idempotency_key)
-        return _combine_results(self.insert_parts(schema, chain.from_iterable(converted), idempotency_key, parallelism))
+        with _name_key_in_errors(idempotency_key):
+            if idempotency_key in used_keys:
+                parallelism = 1  # No new part is sent beside one that conflicts.
+            elif used_keys:
+                return self._resume_numbered_batches(schema, converted, idempotency_key)
+            tables = chain.from_iterable(converted)
+            return _combine_results(self.insert_parts(schema, tables, idempotency_key, parallelism))
 
     def insert_parts(
         self,
@@ -200,7 +207,7 @@ class Client:
             executor.shutdown(wait=False)
 
     def get_table(self, table_name: str) -> TableSchema:
-        return msgspec.json.decode(self._get_resource(f"/v1/tables/{quote(table_name, safe='')}"), type=TableSchema)
+        return msgspec.json.decode(self._get_resource(_format_table_path(table_name)), type=TableSchema)
 
     def refresh_table(self, schema: TableSchema) -> TableSchema:
         """Return the current definition, unless another table has taken the name."""
@@ -226,7 +233,7 @@ class Client:
         return msgspec.json.decode(self._call_table("GET", schema, "/keys"))["has_unrecorded_files"]
 
     def _call_table(self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None) -> bytes:
-        path = f"/v1/tables/{quote(schema.name, safe='')}{suffix}?table_id={quote(schema.table_id)}"
+        path = f"{_format_table_path(schema.name)}{suffix}?table_id={quote(schema.table_id)}"
         return self._transport.send_request(
             method, path, body, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._insert_retry_s
         )
@@ -241,23 +248,34 @@ class Client:
 
     def _send_rows(self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str) -> InsertResult:
         options = ({"table_id": table_id} if table_id else {}) | ({"local": "true"} if self.is_local_load else {})
-        try:
-            body = self._transport.send_request(
-                "POST",
-                f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?{urlencode(options)}" if options else ""),
-                encode_stream_bytes(rows),
-                {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
-                response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,
-                retry_timeout_s=self._insert_retry_s,
-            )
-        except DraftmarkError as error:
-            if error.retryable:
-                error.add_note(f"The batch with the idempotency key {idempotency_key!r} may be partly stored.")
-            raise
+        body = self._transport.send_request(
+            "POST",
+            f"{_format_table_path(table_name)}/rows" + (f"?{urlencode(options)}" if options else ""),
+            encode_stream_bytes(rows),
+            {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
+            response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,
+            retry_timeout_s=self._insert_retry_s,
+        )
         result = msgspec.json.decode(body, type=InsertResult)
         with self._lock:
             self._min_watermark = max(self._min_watermark, result.watermark)
         return result
+
+
+def _format_table_path(table_name: str) -> str:
+    """Dots are encoded too, because the segments . and .. would be removed from the URL."""
+    return "/v1/tables/" + quote(table_name, safe="").replace(".", "%2E")
+
+
+@contextmanager
+def _name_key_in_errors(idempotency_key: str) -> Iterator[None]:
+    """`idempotency_key` is that of the whole call. A retry under the key of one part would store the others again."""
+    try:
+        yield
+    except DraftmarkError as error:
+        if error.retryable:
+            error.add_note(f"The rows may be partly stored; repeat the call with idempotency_key={idempotency_key!r}.")
+        raise
 
 
 def _check_key(idempotency_key: str) -> None:

@@ -2,19 +2,32 @@
 
 import math
 from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta
+from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
 
+from draftmark.ingest.decoding.blocks import TextKind, create_text_field
 from draftmark.ingest.decoding.columnar import drop_pandas_index
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.texts import format_json
 
 _MISSING_TYPE_NAMES = ("NoneType", "NaTType", "NAType", "MaskedConstant")  # The client does not import pandas.
 _NESTED_TYPES = (dict, list, tuple, set, np.ndarray)
+# Beside other types, Arrow converts these to integers or crashes.
+_UNMIXABLE_TYPES = (UUID, np.complexfloating, np.datetime64, np.timedelta64)
 _TYPED_ARRAY_ATTRIBUTES = ("dtype", "__arrow_array__", "__arrow_c_array__", "__arrow_c_stream__")
+
+
+@dataclass(frozen=True)
+class _NumberTexts:
+    """Decimals of several scales. An Arrow type has one scale, so a TEXT column would get 3.00 for 3."""
+
+    texts: pa.Array
 
 
 def convert_to_arrow(rows: Any) -> pa.Table:
@@ -24,7 +37,7 @@ def convert_to_arrow(rows: Any) -> pa.Table:
         if hasattr(rows, "get_columns") and "Object" in map(str, rows.dtypes):  # Polars exports objects' addresses.
             rows = {item.name: item if str(item.dtype) == "Object" else item.to_arrow() for item in rows.get_columns()}
         if isinstance(rows, Mapping):
-            rows = {name: _convert_column(name, values) for name, values in rows.items()}
+            rows = _build_table([_convert_column(name, values) for name, values in rows.items()], list(rows))
         return drop_pandas_index(pa.table(rows), set())
     except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
         raise make_input_error(f"the rows cannot be converted to Arrow: {error}") from error
@@ -39,7 +52,15 @@ def _convert_pandas(frame: Any) -> pa.Table:
         _convert_column(name, values) if flag else next(typed)
         for (name, values), flag in zip(frame.items(), is_object, strict=True)
     ]
-    return pa.table(columns, list(map(str, frame.columns)))
+    return _build_table(columns, list(map(str, frame.columns)))
+
+
+def _build_table(columns: list[Any], names: list[str]) -> pa.Table:
+    table = pa.table([column.texts if isinstance(column, _NumberTexts) else column for column in columns], names)
+    for index, column in enumerate(columns):
+        if isinstance(column, _NumberTexts):  # The decimal mark of other columns does not apply to JSON numbers.
+            table = table.set_column(index, create_text_field(names[index], TextKind.JSON_LITERAL), column.texts)
+    return table
 
 
 def _is_object_dtype(dtype: Any) -> bool:
@@ -63,15 +84,19 @@ def _convert_column(name: object, values: Any) -> Any:
         raise ValueError(f"column {name!r}: {error}") from error
 
 
-def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array:
-    kinds = set(map(type, values))
-    if np.float16 in kinds:  # Arrow truncates it to an integer if another value is one.
-        values = [np.float32(value) if isinstance(value, np.float16) else value for value in values]
-    if not any(issubclass(kind, (date, time, timedelta, *_NESTED_TYPES)) for kind in kinds):
-        return pa.array(values, from_pandas=is_nan_missing)
+def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array | _NumberTexts:
+    kinds = set(map(type, values)) - {type(None)}
+    if kinds & {np.float16, np.longdouble}:
+        values = list(map(_convert_unsupported_float, values))
+    if {int, Decimal} <= kinds:  # Arrow infers the precision from the decimals alone.
+        values = [Decimal(value) if type(value) is int else value for value in values]
+    checked_types = (date, time, timedelta, *_NESTED_TYPES, *(_UNMIXABLE_TYPES if len(kinds) > 1 else ()))
+    if not any(issubclass(kind, checked_types) for kind in kinds):
+        array = pa.array(values, from_pandas=is_nan_missing)
+        return _preserve_scales(values, array) if pa.types.is_decimal(array.type) else array
     values = [_simplify_object(value, is_nan_missing) for value in values]
     present = [value for value in values if value is not None]
-    for family in (date, time, timedelta, _NESTED_TYPES):
+    for family in (date, time, timedelta, UUID, _NESTED_TYPES):
         if 0 < sum(isinstance(value, family) for value in present) < len(present):
             raise TypeError(f"the types {', '.join(sorted({type(value).__name__ for value in present}))} are mixed")
     if present and isinstance(present[0], _NESTED_TYPES):
@@ -80,6 +105,23 @@ def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array:
     if len(forms) > 1 or any(isinstance(value, time) and value.tzinfo for value in present[:1]):
         return pa.array([None if value is None else value.isoformat() for value in values])
     return pa.array(values)
+
+
+def _convert_unsupported_float(value: Any) -> Any:
+    """Arrow truncates a float16 or a longdouble to an integer if another value is one."""
+    if isinstance(value, np.longdouble):
+        if float(value) != value and not np.isnan(value):
+            raise ValueError(f"a double cannot hold the longdouble {value!s}; convert it to float or Decimal")
+        return float(value)
+    return np.float32(value) if isinstance(value, np.float16) else value
+
+
+def _preserve_scales(values: Collection[Any], decimals: pa.Array) -> pa.Array | _NumberTexts:
+    """Return `decimals`, which are the converted `values`, unless one of them has gained trailing zeros."""
+    is_valid = decimals.is_valid().to_pylist()
+    texts = [format(Decimal(value), "f") if flag else None for value, flag in zip(values, is_valid, strict=True)]
+    has_one_scale = all(len(text.partition(".")[2]) == decimals.type.scale for text in texts if text)
+    return decimals if has_one_scale else _NumberTexts(pa.array(texts, pa.string()))
 
 
 def _simplify_object(value: Any, is_nan_missing: bool) -> Any:

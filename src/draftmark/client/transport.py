@@ -1,6 +1,7 @@
 """HTTP requests with retries and failover between gateways."""
 
 import random
+import re
 import ssl
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -23,13 +24,13 @@ class Transport:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "a URL must not have credentials; pass them as the token")
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"expected one or more http(s):// URLs, got {list(urls)}")
-        if not (token.isascii() and token.isprintable()):
+        if re.search(r"[\x00-\x1f\x7f\ud800-\udfff]", token):
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token contains a character that no token has")
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._has_reached_gateway = False
         self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token.strip()}"},
+            headers={b"Authorization": f"Bearer {token.strip()}".encode()},
             verify=ssl.create_default_context(cafile=ca_file),
             trust_env=False,  # A proxy configured for the internet must not receive the token.
         )

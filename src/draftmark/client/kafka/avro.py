@@ -3,6 +3,7 @@
 import io
 import json
 from contextlib import suppress
+from decimal import Decimal
 from typing import Any
 
 import fastavro
@@ -39,7 +40,7 @@ class AvroConverter:
         stream = io.BytesIO(value)
         schema = self._schema or self._get_schema(stream.read(_HEADER_BYTES))
         try:
-            text = _encode_json(fastavro.schemaless_reader(stream, schema))
+            text = _encode_record(fastavro.schemaless_reader(stream, schema))
         except Exception as error:  # fastavro raises many types for damaged input.
             raise make_input_error(f"the value is not valid Avro: {error!r}") from None
         if stream.tell() != len(value):
@@ -67,6 +68,15 @@ class AvroConverter:
         if body.get("schemaType", "AVRO") != "AVRO":
             raise make_input_error(f"schema {schema_id} is {body['schemaType']}, not Avro")
         return body["schema"]
+
+
+def _encode_record(record: Any) -> str:
+    """Write decimal fields as JSON numbers, because the decimal mark of strings does not apply to them."""
+    names = [name for name, value in record.items() if isinstance(value, Decimal)] if isinstance(record, dict) else []
+    if not names:
+        return _encode_json(record)
+    members = [f"{_encode_json(name)}:{record.pop(name)}" for name in names]
+    return "{" + ",".join(filter(None, [*members, _encode_json(record)[1:-1]])) + "}"
 
 
 def _parse_schema(text: str) -> Any:

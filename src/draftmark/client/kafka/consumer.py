@@ -23,6 +23,7 @@ from draftmark.client.kafka.partition import (
     derive_batch_key,
 )
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.keys import FINGERPRINT_SEPARATOR
 from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
 
@@ -91,6 +92,7 @@ class TopicConsumer:
         self._offset_checker = OffsetChecker(properties, self._topic, subscription.min_offsets)
         self._admin_client = AdminClient(subscription.properties | {"allow.auto.create.topics": False})
         self._topic_id = ""  # When the positions were loaded.
+        self._is_cluster_checked = False
         self._dead_letters = None
         if subscription.dead_letter_topic:
             producer = Producer({"message.max.bytes": _MAX_DEAD_LETTER_BYTES} | subscription.properties)
@@ -135,9 +137,31 @@ class TopicConsumer:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"--skip-to: {self._topic} has no partition {index}")
         return format_name_prefix(self._topic, metadata.cluster_id, self._subscription.stream_id)
 
-    def _format_divergence_advice(self, name_prefix: str) -> str:
+    def _fetch_positions(self, name_prefix: str) -> dict[int, StreamPosition]:
         indices = sorted(self._consumer.list_topics(self._topic, BROKER_TIMEOUT_S).topics[self._topic].partitions)
-        positions = {index: self._client.exchange_position(self._schema, f"{name_prefix}:{index}") for index in indices}
+        return {index: self._client.exchange_position(self._schema, f"{name_prefix}:{index}") for index in indices}
+
+    def _check_cluster(self, name_prefix: str) -> None:
+        """Record the stream's Kafka cluster in an empty batch. Another one may be a mirror, with the same records."""
+        key = derive_batch_key(f"{self._topic}:cluster:{self._subscription.stream_id!a}", 0)
+        cluster_hash = name_prefix.rpartition(":")[2]
+        try:
+            list(self._client.insert_parts(self._schema, [], key + FINGERPRINT_SEPARATOR + cluster_hash, parallelism=1))
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
+                raise
+            # Version 0.3.0 may have read several clusters under one stream id.
+            if set(self._fetch_positions(name_prefix).values()) <= {StreamPosition()}:
+                raise DraftmarkError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"the table has read {self._topic} from a Kafka cluster with another id; if this one has other "
+                    "records, pass a new --stream-id; if it is a mirror, also pass a --skip-to for each partition, "
+                    "with the offset of its first record that is not stored, or records are stored twice",
+                ) from None
+        self._is_cluster_checked = True
+
+    def _format_divergence_advice(self, name_prefix: str) -> str:
+        positions = self._fetch_positions(name_prefix)
         keys = {key: derive_batch_key(f"{name_prefix}:{key}", each.start_offset) for key, each in positions.items()}
         used_keys = self._client.find_used_keys(self._schema, list(keys.values()))
         begun = {index: positions[index] for index, key in keys.items() if key in used_keys}
@@ -199,6 +223,8 @@ class TopicConsumer:
             for partition in (open_partition(0), *partitions.values()):  # An earlier topic may have lacked `indices`.
                 self._check_topic_id(partition.position)
             starts = self._offset_checker.find_starts({index: item.position for index, item in partitions.items()})
+            if not self._is_cluster_checked:
+                self._check_cluster(name_prefix)
         except KafkaException as error:
             if error.args[0].code() in _PERMANENT_CODES:
                 raise

@@ -65,7 +65,7 @@ class OffsetChecker:
 
     def _choose_offset(self, index: int, position: StreamPosition, retained: range) -> int:
         low, high = retained.start, retained.stop
-        stored_offset = low if position == StreamPosition() else position.start_offset
+        stored_offset = self.min_offsets.get(index, low) if position == StreamPosition() else position.start_offset
         offset = max(stored_offset, self.min_offsets.get(index, 0))
         prefix = f"Kafka has offsets {low} to {high}, but not"
         if position.end_offset > high:

@@ -18,6 +18,7 @@ from draftmark.schema import TableSchema
 SAMPLE_BYTES = 256 << 10
 _SAMPLE_RECORD_COUNT = 50
 _NUMBER_PATTERN = re.compile(r"[-+]?\d*[.,]\d+|(?!(19|20)\d\d$)-?\d+")  # A year can be a name or a title.
+_NO_TITLE_PATTERN = re.compile(r'"?sep=.?"?|[\s,;|"]*')
 _HEADER_ADVICE = describe_option("header-line", "NUMBER")
 
 
@@ -72,12 +73,13 @@ def find_header(sample: bytes, schema: TableSchema | None, notation: Notation) -
     if schema is None:
         _check_delimiter(readings, record.start)
     if notation.header_line is None:
-        if titles := _collect_titles(lines, records, index, is_header_known=schema is not None):
-            notation.omissions.add(f"the title above line {record.start + 1}, {quote_value(' '.join(titles))}")
+        _check_titles(lines, records, index, schema)
         for name in filter(_is_data_value, record.fields if schema is None else ()):
             raise make_input_error(
                 f"{quote_value(name)} is not a column name; the file needs a header row, or {_HEADER_ADVICE}"
             )
+    if titles := [text for line in lines[: record.start] if not _NO_TITLE_PATTERN.fullmatch(text := line.strip())]:
+        notation.omissions.add(f"the title above line {record.start + 1}, {quote_value(' '.join(titles))}")
     notation.delimiter, notation.header_line = delimiter_name, record.start + 1
     unquoted_text = re.sub('"[^"]*"', '""', "".join(lines[record.start : record.stop]))
     is_padded = f"{delimiter} " in unquoted_text or f" {delimiter}" in unquoted_text
@@ -148,9 +150,18 @@ def _is_data_value(field: str) -> bool:
     return bool(match_timestamp(field) or _NUMBER_PATTERN.fullmatch(field))
 
 
-def _collect_titles(lines: list[str], records: list[_Record], header_index: int, is_header_known: bool) -> list[str]:
-    """Return the text of the records above the header, unless one of them may be data or the real header."""
-    header, titles = records[header_index], []
+def _is_list_of_names(text: str, column_names: set[str]) -> bool:
+    """Return whether most fields of `text`, under any delimiter, are among the normalized `column_names`."""
+    names = list(filter(None, map(normalize_name, re.split("[,;|\t]", text, maxsplit=MAX_INPUT_COLUMNS))))
+    return 2 * sum(name in column_names for name in names) > len(names)
+
+
+def _check_titles(lines: list[str], records: list[_Record], header_index: int, schema: TableSchema | None) -> None:
+    """Refuse a record above the header that may be data or another header, as in concatenated files."""
+    header, is_header_known = records[header_index], schema is not None
+    column_names = set(
+        map(normalize_name, [*header.fields, *(item.name for item in (schema.columns if schema else ()))])
+    )
     is_header_evident = is_header_known or _has_name_above_numbers(header, records[header_index + 1 :])
     for index, record in enumerate(records[:header_index]):
         text = "".join(lines[record.start : record.stop]).strip()
@@ -159,9 +170,13 @@ def _collect_titles(lines: list[str], records: list[_Record], header_index: int,
         is_narrower = len(record.fields) < len(header.fields)
         if text.startswith("# ") or (text.startswith("#") and is_narrower):
             is_title = True
-        elif record.filled_count >= header.filled_count or _is_data_value(record.fields[0]):
+        elif (
+            record.filled_count >= header.filled_count
+            or _is_data_value(record.fields[0])
+            or _is_list_of_names(text, column_names)
+        ):
             is_title = False
-        elif is_header_known and is_narrower:
+        elif is_header_known and is_narrower and not any(map(_is_data_value, record.fields)):
             is_title = True
         elif all(below.filled_count for below in records[index:header_index]):
             is_title = record.filled_count == 1 and is_header_evident
@@ -172,8 +187,6 @@ def _collect_titles(lines: list[str], records: list[_Record], header_index: int,
                 f"line {record.start + 1}, {quote_value(text)}, may be data or column names but is above the header "
                 f"on line {header.start + 1}; {_HEADER_ADVICE}"
             )
-        titles.append(text)
-    return titles
 
 
 def _has_name_above_numbers(header: _Record, records: list[_Record]) -> bool:

@@ -23,7 +23,7 @@ _COMPRESSION_PATTERNS = {"gzip": rb"\x1f\x8b", "zstd": rb"\x28\xb5\x2f\xfd|[\x50
 def list_files(pattern: str, may_be_expanded: bool = False) -> tuple[list[Path], list[Path]]:
     """Return the data files, and the files that are ignored: markers, and hidden or empty files in a directory.
 
-    With `may_be_expanded`, `pattern` may be a match of a shell's glob, so it is also ignored if empty or uncommitted.
+    With `may_be_expanded`, `pattern` may be a match of a shell's glob, so it is also ignored if empty.
     """
     matches = [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern, recursive=True))
     if not matches:
@@ -38,7 +38,7 @@ def list_files(pattern: str, may_be_expanded: bool = False) -> tuple[list[Path],
             name.startswith(".") or (name.startswith("_") and (name == path.name or "=" not in name))
             for name in found_names
         )
-        is_hidden |= may_be_expanded and _UNCOMMITTED_DIRECTORY_NAME in path.parts
+        is_hidden |= _UNCOMMITTED_DIRECTORY_NAME in path.parts
         is_listed = found_names or (may_be_expanded and path.is_file())
         is_ignored = is_hidden or path.name.startswith(_MARKER_PREFIXES) or (is_listed and _is_empty(path))
         (ignored_paths if is_ignored else data_paths).append(path)
@@ -89,8 +89,16 @@ def refuse_table_formats(paths: Iterable[Path]) -> None:
 
 
 def parse_partitions(path: Path) -> dict[str, str | None]:
-    """Return the values of the NAME=VALUE directories above `path`, which do not depend on the working directory."""
-    segments = (part.partition("=") for part in Path(os.path.abspath(path)).parent.parts)
+    """Return the values of the NAME=VALUE directories above `path`, which do not depend on the working directory.
+
+    A path through a link has the values of its target, unless it has a value that the target lacks.
+    """
+    own_values, target_values = _parse_directories(os.path.abspath(path)), _parse_directories(os.path.realpath(path))
+    return target_values if own_values.items() <= target_values.items() else own_values
+
+
+def _parse_directories(absolute_path: str) -> dict[str, str | None]:
+    segments = (part.partition("=") for part in Path(absolute_path).parent.parts)
     return {
         unquote(name): None if value in ("", _HIVE_NULL) else unquote(value)
         for name, separator, value in segments

@@ -22,8 +22,11 @@ def download_objects(url: str, directory: Path) -> str:
     prefix = "/".join(takewhile(lambda part: not glob.has_magic(part), parts))
     if not prefix or ".." in parts:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "expected s3://BUCKET/PATH, without '..' or a glob in BUCKET")
-    pattern = "/".join(parts).replace("**/", "*")
+    exact_path = "/".join(parts)
+    pattern = exact_path.replace("**/", "*")
     file_system = connect_s3(endpoint_override=os.environ.get("AWS_ENDPOINT_URL"))
+    if prefix != exact_path and file_system.get_file_info(exact_path).type != pyarrow.fs.FileType.NotFound:
+        prefix, pattern = exact_path, glob.escape(exact_path)  # As on disk, a path that exists is no glob.
     entries = [file_system.get_file_info(prefix)]
     if entries[0].type == pyarrow.fs.FileType.Directory:
         entries = file_system.get_file_info(pyarrow.fs.FileSelector(prefix, recursive=True))

@@ -109,7 +109,7 @@ class TextEvidence:
             matches = take_matches(NUMBER_PATTERNS.get(notation.decimal or "", _ANY_NUMBER_PATTERN), ColumnType.DOUBLE)
             if len(matches):
                 self.has_number_codes |= not pc.match_substring_regex(matches, _ADDRESS_PATTERN).false_count
-                normalized = remove_grouping(matches, notation) if notation.decimal else matches
+                normalized = remove_grouping(matches, notation) if notation.decimal else _normalize_either_mark(matches)
                 self._add_numbers(matches, normalized, try_cast(normalized, pa.float64()))
             take_matches(_AMOUNT_PATTERN, ColumnType.DOUBLE)  # Validation refuses them, and names the sign.
             self.has_number_codes = self.has_number_codes or _has_match(texts, _CODE_PATTERN)
@@ -139,7 +139,6 @@ class TextEvidence:
         return ColumnType.TEXT
 
     def _add_numbers(self, texts: pa.Array, normalized: pa.Array, numbers: pa.Array | None) -> None:
-        """`numbers` is None if they depend on a decimal mark that is still unknown."""
         self.has_number_codes = self.has_number_codes or _has_match(texts, _IDENTIFIER_PATTERN)
         if not self.has_fractions and _has_match(normalized, "[.,eE]"):
             self.has_exponent_codes = True
@@ -190,6 +189,13 @@ class TextEvidence:
         self.has_times |= match["hour"] is not None
         self.has_time_zones |= bool(match["zone"] or match["sign"])
         return len(invalid_orders) < 2
+
+
+def _normalize_either_mark(texts: pa.Array) -> pa.Array:
+    """Read each number by its own decimal mark. 1,234 and 1.234 count as fractions, which they may turn out to be."""
+    is_point, is_comma = (pc.match_substring_regex(texts, pattern) for pattern in NUMBER_PATTERNS.values())
+    has_decimal_comma = pc.and_(is_comma, pc.or_(pc.invert(is_point), pc.match_substring(texts, ",")))
+    return pc.if_else(has_decimal_comma, *(remove_grouping(texts, Notation(mark)) for mark in ("comma", "point")))
 
 
 def _find_inexact_number(texts: pa.Array, numbers: pa.Array) -> str | None:

@@ -26,6 +26,7 @@ MAX_CONNECTION_COUNT = 8192
 MAX_PIPELINED_BYTES = 128 << 20
 
 _DISCARD_TIMEOUT_S = 30
+_TABLE_PATH = "/v1/tables/{table:[^/]+}"  # The default pattern matches no name with braces.
 _STATUS_BY_CODE = {
     ErrorCode.UNKNOWN_TABLE: 404,
     ErrorCode.ALREADY_EXISTS: 409,
@@ -55,12 +56,12 @@ class HttpServer:
         application.add_routes(
             [
                 web.post("/v1/query", self._handlers.execute_query),
-                web.post("/v1/tables/{table}/rows", self._handlers.insert_rows),
-                web.post("/v1/tables/{table}/keys", self._handlers.find_used_keys),
-                web.get("/v1/tables/{table}/keys", self._handlers.describe_keys),
-                web.post("/v1/tables/{table}/streams/{name}", self._handlers.exchange_position),
+                web.post(_TABLE_PATH + "/rows", self._handlers.insert_rows),
+                web.post(_TABLE_PATH + "/keys", self._handlers.find_used_keys),
+                web.get(_TABLE_PATH + "/keys", self._handlers.describe_keys),
+                web.post(_TABLE_PATH + "/streams/{name}", self._handlers.exchange_position),
                 web.get("/v1/tables", self._handlers.list_tables),
-                web.get("/v1/tables/{table}", self._handlers.get_table),
+                web.get(_TABLE_PATH, self._handlers.get_table),
                 web.get("/v1/status", self._handlers.get_status),
                 web.get("/metrics", self._handlers.get_metrics),
                 web.get("/ready", self._handlers.get_readiness),
