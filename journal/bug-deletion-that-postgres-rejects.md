@@ -13,4 +13,7 @@ joins to its operator is refused in `DELETE`. `READ WRITE` after a query is erro
 
 **Cost.** Such messages are parsed once more.
 
-**Test.** The last four tests of `tests/postgres/test_transactions.py`.
+**Test.** `tests/postgres/test_transactions.py`.
+
+A later independent test of the core ended a read-only mode inside a savepoint, and deleted a row. PostgreSQL refuses that with 25001,
+and now Draftmark does too: `test_read_only_mode_cannot_end_inside_a_savepoint`.

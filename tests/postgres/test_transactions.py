@@ -114,6 +114,14 @@ def test_read_only_mode_cannot_end_after_a_query(connection, requests):
     assert len(requests) == 1
 
 
+def test_read_only_mode_cannot_end_inside_a_savepoint(connection, requests):
+    with pytest.raises(errors.ActiveSqlTransaction):
+        connection.execute("BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE; TRUNCATE t; COMMIT")
+    assert requests == []
+    connection.execute("ROLLBACK TO s; RELEASE s; SET TRANSACTION READ WRITE; TRUNCATE t; COMMIT")
+    assert len(requests) == 1
+
+
 def test_user_with_a_name_that_postgres_reserves_can_be_dropped(connection, requests):
     connection.execute('DROP USER "none"')
     assert len(requests) == 1

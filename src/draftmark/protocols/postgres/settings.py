@@ -147,6 +147,7 @@ class Settings:
 
     def __init__(self, startup_values: dict[str, str]) -> None:
         self.has_query = False  # Whether the current transaction has run one.
+        self.has_savepoint = False
         self._defaults = {setting.name: setting.default for setting in _SETTINGS.values()}
         self._session_values = dict(self._defaults)
         self._local_values: dict[str, str] = {}
@@ -176,8 +177,8 @@ class Settings:
         except (ValueError, RecursionError, msgspec.ValidationError, DraftmarkError) as error:
             message = f'invalid value {(value or "")[:80]!r} for parameter "{setting.name}": {error}'
             raise PostgresError(SqlState.INVALID_PARAMETER_VALUE, message) from None
-        if (setting.name, value) == (READ_ONLY_SETTING, "off") and self.has_query and self.values[setting.name] == "on":
-            raise PostgresError(SqlState.ACTIVE_TRANSACTION, "READ WRITE must precede the transaction's first query")
+        if (setting.name, value) == (READ_ONLY_SETTING, "off") and self.values[setting.name] == "on":
+            self._check_read_write_allowed()
         self._local_values.pop(setting.name, None)
         is_local = is_local or setting.name == READ_ONLY_SETTING
         (self._local_values if is_local else self._session_values)[setting.name] = value
@@ -196,7 +197,7 @@ class Settings:
         self._apply_values()
 
     def end_transaction(self) -> None:
-        self.has_query = False
+        self.has_query = self.has_savepoint = False
         initial_values = {READ_ONLY_SETTING: self._session_values[f"default_{READ_ONLY_SETTING}"]}
         if self._local_values != initial_values:
             self._local_values = initial_values
@@ -212,6 +213,11 @@ class Settings:
             for name, value in self.values.items()
             if _find_setting(name).is_reported and previous.get(name) != value
         }
+
+    def _check_read_write_allowed(self) -> None:
+        if self.has_query or self.has_savepoint:
+            message = "READ WRITE must precede the transaction's first query, and cannot be set inside a savepoint"
+            raise PostgresError(SqlState.ACTIVE_TRANSACTION, message)
 
     def _apply_values(self) -> None:
         self.values = self._session_values | self._local_values

@@ -56,6 +56,7 @@ class Transaction:
         if command.tag == "SAVEPOINT":
             self._savepoints.append((command.name, self._settings.take_snapshot()))
             del self._savepoints[:-MAX_SAVEPOINT_COUNT]
+            self._settings.has_savepoint = True
             return []
         indices = [index for index, (name, _) in enumerate(self._savepoints) if name == command.name]
         if not indices:
@@ -63,6 +64,7 @@ class Transaction:
             raise PostgresError(SqlState.UNDEFINED_OBJECT, message)
         if command.tag == "RELEASE":
             del self._savepoints[indices[-1] :]
+            self._settings.has_savepoint = bool(self._savepoints)
             return []
         del self._savepoints[indices[-1] + 1 :]
         return self.roll_back(self._savepoints[-1][1])
