@@ -317,6 +317,20 @@ def test_retention_and_dropped_tables_delete_files(tmp_path):
         read_all_rows(store)
 
 
+def test_expired_rows_leave_a_segment_that_has_later_rows(tmp_path):
+    store = open_store(tmp_path)
+    append_rows(store, generate_rows(0, 1000))
+    retained_tick = close_tick(store)
+    write_segment(store, generate_rows(1000, 50))
+    expected_rows = normalize_rows(store.read_rows(SCHEMA, retained_tick, store.closed_tick))
+    apply_command(store, DropRows(SCHEMA.table_id, retained_tick))
+    asyncio.run(store.checkpoint())
+    store = open_store(tmp_path)
+    assert [segment.row_count for segment in store._checkpoint.segments[SCHEMA.table_id]] == [50]
+    assert len(list(tmp_path.glob("*.segment"))) == 1
+    assert normalize_rows(store.read_rows(SCHEMA, retained_tick, store.closed_tick)) == expected_rows
+
+
 @pytest.mark.parametrize("is_flushed", [False, True])
 def test_chunks_of_a_widened_table_are_bounded_in_bytes(tmp_path, is_flushed):
     added_columns = tuple(Column(f"added_{index}", ColumnType.DOUBLE) for index in range(250))

@@ -192,7 +192,7 @@ def write_checkpoint(
                 retained += purged
             if table_id not in failures:  # Or its attempts could use up the budget of every checkpoint.
                 purge_budget_s = deadline_s - time.monotonic()
-        elif (compacted := select_compaction(retained)) and COMPACTION_LOCK.acquire(blocking=False):
+        elif (compacted := select_compaction(retained, dropped_tick)) and COMPACTION_LOCK.acquire(blocking=False):
             try:
                 intermediate_files += [segment.file for segment in retained[compacted]]
                 with _record_failure("compaction", schema, failures):

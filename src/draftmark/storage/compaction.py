@@ -48,8 +48,11 @@ def select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_size
     return files[len(files) - selected_count :]
 
 
-def select_compaction(segments: Sequence[Segment]) -> slice | None:
-    """Return the oldest run of segments that fills MAX_COMPACTED_BYTES, each of them less than half."""
+def select_compaction(segments: Sequence[Segment], dropped_tick: int) -> slice | None:
+    """Return a segment with dropped rows, or the oldest run that fills MAX_COMPACTED_BYTES, each less than half."""
+    for index, segment in enumerate(segments):
+        if segment.first_tick <= dropped_tick:
+            return slice(index, index + 1)
     start = total_bytes = 0
     for stop, segment in enumerate(segments[: max(len(segments) - RECENT_SEGMENT_COUNT + 1, 0)]):
         size_bytes = measure_segment(segment)
