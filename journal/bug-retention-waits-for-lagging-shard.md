@@ -36,3 +36,7 @@ retained tick, so they aged from the shard's return. The controller now remember
 of an eighth of the retention. A computed tick would cause [early deletions](bug-retention-after-outage.md). After a change of controller, such rows age from the
 new term's first tick of that outage, or from its end. `test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows it; its case with a new term
 is expected to fail, as the ticks are not stored.
+
+**Open.** A returned shard's old rows leave only once their model is retrained. When the fault test paused every process for 12 s just after a return, the
+next watermark still had rows of 29 s under a retention of 20 s, and the one 2.5 s later did not. Dropping the model at once would refuse the table's model queries
+meanwhile. `test_expired_rows_of_a_returned_shard_leave_at_the_next_tick` is expected to fail.
