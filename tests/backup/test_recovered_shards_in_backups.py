@@ -4,14 +4,18 @@ import shutil
 
 import pytest
 
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.ingest.writer import BatchWriter
+from draftmark.node import backup_service
 from draftmark.node.hosted_replica import HostedReplica
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import LostTicks, force_recovery, record_lost_ticks
 from draftmark.storage.commands import CloseTick, ImportRecords, decode_entry, encode_entry
+from draftmark.storage.shard_store import ShardStore
 from tests import waiting
-from tests.backup.harness import Operator, run_operator
+from tests.backup.harness import Operator, run_before, run_operator
+from tests.backup.test_unfinished_batches import read_costs, write_batch, write_one_piece
 from tests.views.harness import run_scenario, wait_until
 from tests.views.test_recovered_shards import build_rows, lose_changes, wait_for_complete_view, write_keyed_batch
 from tests.views.test_successors import count_exactly, open_sql_runner
@@ -54,7 +58,7 @@ def test_recovery_does_not_affect_a_table_that_is_restored_from_an_earlier_backu
 
 def test_partly_lost_batches_are_refused_after_a_restore(tmp_path):
     async def scenario(cluster):
-        async def write_batch(key):
+        async def send_batch(key):
             return await wait_until(lambda: writer.write_batch(schema, build_rows(schema), key))
 
         schema, writer = await cluster.create_table(), cluster._writer
@@ -62,7 +66,7 @@ def test_partly_lost_batches_are_refused_after_a_restore(tmp_path):
         keys = select_key_per_home(writer, schema)
         async with lose_changes(cluster, [0]):
             for key in (*keys, "permanent:stream:key"):
-                await write_batch(key)
+                await send_batch(key)
         await wait_for_complete_view(cluster)
         async with open_sql_runner(cluster) as run_sql:
             row_count = (await (operator := Operator(cluster, run_sql)).write_backup()).row_count
@@ -71,8 +75,8 @@ def test_partly_lost_batches_are_refused_after_a_restore(tmp_path):
             schema = (await operator.read_tables())["events"]
             for key in keys:
                 with pytest.raises(DraftmarkError, match="recovery"):
-                    await write_batch(key)
-            await write_batch("permanent:stream:key")
+                    await send_batch(key)
+            await send_batch("permanent:stream:key")
             assert await count_exactly(run_sql) == row_count
 
     run_scenario(tmp_path, scenario)
@@ -83,7 +87,8 @@ def test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_
     async def scenario(cluster):
         schema = await cluster.create_table()
         await cluster.insert_rows(schema, 1)
-        for key in (keys := select_key_per_home(cluster._writer, schema)):
+        keys = select_key_per_home(cluster._writer, schema) + select_key_per_home(cluster._writer, schema, "ordinary")
+        for key in keys:
             await write_keyed_batch(cluster, schema, key)
         async with open_sql_runner(cluster) as run_sql:
             async with lose_changes(cluster, [0]):
@@ -95,6 +100,128 @@ def test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_
             for key in select_key_per_home(cluster._writer, schema, "permanent:new"):
                 await write_keyed_batch(cluster, schema, key)
 
+    run_scenario(tmp_path, scenario)
+
+
+def test_ordinary_keys_are_judged_by_the_restore_of_their_own_table(tmp_path):
+    """Only the records of "events" are imported. Those of "other" have ticks in the same lost range."""
+
+    async def scenario(operator):
+        cluster = operator.cluster
+        await cluster.create_table("other")
+        for schema in list((await operator.read_tables()).values()):
+            await write_keyed_batch(cluster, schema, "key")
+        tick = (await operator.write_backup()).tick
+        await record_lost_ticks(cluster.context.topology, LostTicks(0, 0, tick))
+        await operator.run_sql("DROP TABLE events")
+        await operator.restore_backup("events")
+        shutil.rmtree(tmp_path / "backup")
+        await operator.write_backup()
+        for name in ("events", "other"):
+            await operator.run_sql(f"DROP TABLE {name}")
+        await operator.restore_backup()
+        tables = await operator.read_tables()
+        await write_keyed_batch(cluster, tables["events"], "key")
+        assert await count_exactly(operator.run_sql) == 1999
+        await assert_refusals(cluster, tables["other"], ["key"])
+        await operator.run_sql("TRUNCATE events")
+        await write_keyed_batch(cluster, (await operator.read_tables())["events"], "key")
+        assert await count_exactly(operator.run_sql) == 999
+
+    run_operator(tmp_path, scenario)
+
+
+async def assert_conflicts(operator, keys):
+    costs = await read_costs(operator)
+    for key in keys:
+        with pytest.raises(DraftmarkError) as error:
+            await write_batch(operator, key)
+        assert error.value.code is ErrorCode.ALREADY_EXISTS
+    assert await read_costs(operator) == costs
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_reopened_batches_are_refused_after_a_recovery_loses_restored_rows(tmp_path, monkeypatch, is_restored_again):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        keys = select_key_per_home(cluster._writer, schema) + select_key_per_home(cluster._writer, schema, "ordinary")
+        async with open_sql_runner(cluster) as run_sql:
+            operator = Operator(cluster, run_sql)
+            for key in keys:
+                await write_one_piece(operator, key)
+            async with lose_changes(cluster, [0]):
+                await replace_table_from_backup(operator)
+            await wait_for_complete_view(cluster)
+            if is_restored_again:
+                await replace_table_from_backup(operator)
+            await assert_conflicts(operator, keys)
+            await run_sql("TRUNCATE events")
+            for key in keys:
+                await write_batch(operator, key)
+            assert await count_exactly(run_sql) == 600 * len(keys)
+
+    monkeypatch.setattr(backup_service, "_ABANDONED_BATCH_AGE_US", 0)
+    run_scenario(tmp_path, scenario)
+
+
+def test_reopened_batch_is_refused_if_a_restored_segment_is_lost_during_its_retry(tmp_path, monkeypatch):
+    async def scenario(operator):
+        await write_one_piece(operator, "key")
+        schema = await replace_table_from_backup(operator)
+        tick = schema.origin.tick
+        lost = LostTicks(0, tick, tick + 1, schema.table_id)
+        with (
+            run_before(
+                BatchWriter, "_append_chunks", lambda: record_lost_ticks(operator.cluster.context.topology, lost)
+            ),
+            pytest.raises(DraftmarkError, match="recovery"),
+        ):
+            await write_batch(operator, "key")
+        await replace_table_from_backup(operator)
+        await assert_conflicts(operator, ["key"])
+
+    monkeypatch.setattr(backup_service, "_ABANDONED_BATCH_AGE_US", 0)
+    run_operator(tmp_path, scenario)
+
+
+def test_stream_does_not_continue_after_an_unfinished_batch_in_the_lost_ticks_of_a_backup(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        keys = select_key_per_home(cluster._writer, schema, "permanent:stream:")
+        async with open_sql_runner(cluster) as run_sql:
+            operator = Operator(cluster, run_sql)
+            for key in keys:
+                await write_one_piece(operator, key)
+            tick = await cluster.insert_rows(schema, 1)
+            await record_lost_ticks(cluster.context.topology, LostTicks(0, 0, tick))
+            await replace_table_from_backup(operator)
+            await assert_conflicts(operator, keys)
+
+    monkeypatch.setattr(backup_service, "_ABANDONED_BATCH_AGE_US", 0)
+    run_scenario(tmp_path, scenario)
+
+
+def test_backup_keeps_the_last_key_of_a_stream_whose_record_is_lost(tmp_path, monkeypatch):
+    """The entries of `stored_keys` have expired."""
+
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        keys = [f"permanent:stream:{index}:0" for index in range(100)]
+        maps = cluster._writer._get_routing_maps(schema)
+        key = next(key for key in keys if cluster._writer._locate_home(schema, key, maps)[1] == 0)
+        async with lose_changes(cluster, [0]):
+            await write_keyed_batch(cluster, schema, key)
+        await wait_for_complete_view(cluster)
+        async with open_sql_runner(cluster) as run_sql:
+            row_count = await count_exactly(run_sql)
+            schema = await replace_table_from_backup(Operator(cluster, run_sql))
+            await write_keyed_batch(cluster, schema, key)
+            assert await count_exactly(run_sql) == row_count
+
+    monkeypatch.setattr(ShardStore, "open_stored_keys", lambda _: iter(()))
     run_scenario(tmp_path, scenario)
 
 

@@ -10,14 +10,13 @@ import zstandard
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.key_copies import list_copy_offsets, send_records
+from draftmark.ingest.key_copies import distribute_records
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
-from draftmark.storage.batch_archive import RECORD_TYPE
+from draftmark.storage.batch_archive import RECORD_TYPE, compute_restore_tag, view_restore_tags
 from draftmark.storage.shard_state import MIN_OWNER_TAG, compute_owner_tag
-from draftmark.tasks import gather_bounded
 
 _MAX_BUFFERED_RECORD_BYTES = 64 << 20
 
@@ -49,21 +48,8 @@ async def import_batch_records(
                 records["key"][:, 0] ^= np.uint64(mask_change)
                 for ticks in (records["first_tick"], records["last_tick"]):
                     np.maximum(ticks - tick_offset, 1, out=ticks, where=ticks > 0)
-                shard_count = len(home_shard_ids)
-                offsets = list_copy_offsets(records.nbytes, shard_count)
-                calls = (
-                    _send_share(shard_client, home_shard_ids, index, offsets, records) for index in range(shard_count)
-                )
-                await gather_bounded(calls, 16)
-
-
-async def _send_share(
-    shard_client: ShardClient, shard_ids: tuple[int, ...], index: int, offsets: list[int], records: np.ndarray
-) -> None:
-    """Send `shard_ids[index]` the records whose home it is, and the keys of the homes at the other `offsets`."""
-    distances = ((records["key"][:, 1] % len(shard_ids)).astype(np.int64) - index) % len(shard_ids)
-    await send_records(shard_client, shard_ids[index], records[distances == 0], False)
-    await send_records(shard_client, shard_ids[index], records[np.isin(distances, offsets[1:])], True)
+                view_restore_tags(records)[records["expiry_age_us"] < MIN_OWNER_TAG] = compute_restore_tag(mask_change)
+                await distribute_records(shard_client, home_shard_ids, records)
 
 
 def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.ndarray:

@@ -11,22 +11,32 @@ from draftmark.backup.index import TableBackup, UnfinishedBatch
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.table_records import ROUTING_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.key_copies import distribute_records
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.ingest.restored_pieces import FIRST_RESTORED_CHUNK_INDEX
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.node.backup_service import LIST_UNFINISHED, ListUnfinishedRequest
 from draftmark.replication.client import ShardClient
+from draftmark.replication.override import list_affecting_losses, list_lost_ticks
 from draftmark.schema import TableSchema
+from draftmark.storage.batch_archive import pack_records
 from draftmark.storage.commands import (
     BATCH_ID_BYTES,
     BATCH_KEY_BYTES,
+    BatchOpened,
     OpenBatch,
     RestoredPieces,
     TooManyBatches,
     decode_results,
     encode_entry,
 )
-from draftmark.storage.shard_state import OpenRecord
+from draftmark.storage.shard_state import (
+    ABANDONED_TICK,
+    BATCH_RETENTION_US,
+    FinishedRecord,
+    OpenRecord,
+    compute_owner_tag,
+)
 from draftmark.tasks import gather_bounded, gather_or_cancel
 
 _CALL_TIMEOUT_S = 30.0
@@ -50,10 +60,13 @@ async def list_unfinished_batches(
             chunk_index = int.from_bytes(piece_id[BATCH_ID_BYTES:], "little")
             pieces[piece_id[:BATCH_ID_BYTES]].append((chunk_index, shard_id, tick))
     last_ticks = {batch_id: max(tick for *_, tick in each) for batch_id, each in pieces.items()}
-    batches, routing_maps = [], dict[str, bytes]()
+    await context.topology.refresh()
+    batches, routing_maps, lost_ticks = [], dict[str, bytes](), list_lost_ticks(context.topology)
     for batch_key, record in (item for response in responses for item in response.records.items()):
         schema, routing = schemas.get(record.table_id), record.routing
         if schema is None or not _is_completable(schema, record, pieces[routing.batch_id]):
+            continue
+        if routing.has_restored_rows(schema.truncated_tick) and list_affecting_losses(lost_ticks, schema, 0, 0):
             continue
         if (map_key := f"{ROUTING_PREFIX}{schema.table_id}/{routing.map_version}") not in routing_maps:
             routing_maps[map_key] = entry.value if (entry := await context.coordinator.read_entry(map_key)) else b""
@@ -73,9 +86,10 @@ def _is_completable(schema: TableSchema, record: OpenRecord, pieces: list[tuple[
 
 
 async def reopen_batches(context: ProcessContext, table: TableBackup, target: TableSchema) -> None:
-    """Create open records in `target` for the unfinished batches of `table`."""
+    """Create open records in `target` for the unfinished batches of `table`, and copy their keys."""
     shard_ids, maps = tuple(sorted(context.topology.shards)), RoutingMaps(context.coordinator, target.table_id)
     map_version = await maps.select_version((shard_ids, ()))
+    key_copies: dict[bytes, FinishedRecord] = {}
 
     def shift_ticks(restored: RestoredPieces) -> RestoredPieces:
         pieces = tuple((index, shard_id, tick - target.tick_offset) for index, shard_id, tick in restored.pieces)
@@ -96,8 +110,13 @@ async def reopen_batches(context: ProcessContext, table: TableBackup, target: Ta
         )
         request = WriteRequest(home_id, memoryview(encode_entry([command])))
         response = await shard_client.call_primary(home_id, WRITE, request, _CALL_TIMEOUT_S)
-        if isinstance(decode_results(response.results)[0], TooManyBatches):
+        if isinstance(result := decode_results(response.results)[0], TooManyBatches):
             raise DraftmarkError(ErrorCode.OVERLOADED, f"shard-{home_id} has too many unfinished batches")
+        if isinstance(result, BatchOpened):
+            expiry_age_us = compute_owner_tag(target.table_id) if batch.is_permanent else BATCH_RETENTION_US
+            batch_id = result.routing.batch_id  # An earlier run may have opened the record.
+            key_copies[batch_key] = FinishedRecord(batch_id, result.lease_tick, ABANDONED_TICK, expiry_age_us)
 
     with closing(ShardClient(context)) as shard_client:
         await gather_bounded(map(reopen_batch, table.unfinished_batches), 16)
+        await distribute_records(shard_client, maps.home_shard_ids, pack_records(key_copies), is_keys_only=True)

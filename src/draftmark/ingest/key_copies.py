@@ -8,6 +8,7 @@ import numpy as np
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.storage.commands import ImportRecords, encode_entry
+from draftmark.tasks import gather_bounded
 
 _WRITE_TIMEOUT_S = 30.0
 _RECORDS_PER_ENTRY = 50_000
@@ -20,6 +21,21 @@ def list_copy_offsets(size_bytes: int, shard_count: int) -> list[int]:
     copy_count = min(shard_count, max(_MIN_COPY_COUNT, _MAX_COPIED_BYTES // max(size_bytes, 1)))
     # Shards with adjacent ids tend to share nodes.
     return [index * shard_count // copy_count for index in range(copy_count)]
+
+
+async def distribute_records(
+    shard_client: ShardClient, home_shard_ids: tuple[int, ...], records: np.ndarray, is_keys_only: bool = False
+) -> None:
+    """Send each of `records` to its home shard, and its key to others."""
+    shard_count = len(home_shard_ids)
+    offsets = list_copy_offsets(records.nbytes, shard_count)
+
+    async def send_share(index: int) -> None:
+        distances = ((records["key"][:, 1] % shard_count).astype(np.int64) - index) % shard_count
+        await send_records(shard_client, home_shard_ids[index], records[distances == 0], is_keys_only)
+        await send_records(shard_client, home_shard_ids[index], records[np.isin(distances, offsets[1:])], True)
+
+    await gather_bounded(map(send_share, range(shard_count)), 16)
 
 
 async def send_records(

@@ -36,7 +36,7 @@ from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
 from draftmark.ingest.splitting import Chunk
 from draftmark.replication.client import ShardClient
-from draftmark.replication.override import list_lost_ticks
+from draftmark.replication.override import list_affecting_losses, list_lost_ticks
 from draftmark.schema import TableSchema
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import (
@@ -59,7 +59,7 @@ from draftmark.storage.commands import (
     RowsAppended,
     TooManyBatches,
 )
-from draftmark.storage.shard_state import ABANDONED_TICK, LOST_TICK, MAX_TICK
+from draftmark.storage.shard_state import ABANDONED_TICK, LOST_TICK, MAX_TICK, UNKNOWN_DIGEST, is_same_digest
 from draftmark.storage_types import ARROW_TYPES
 
 CHUNK_BYTES = 8 << 20
@@ -288,9 +288,9 @@ class BatchWriter:
                 )
             assert isinstance(result, BatchOpened | BatchFinished)
             if isinstance(result, BatchFinished) and result.last_tick == LOST_TICK:
-                self._check_not_lost(batch, result)
+                self._check_not_lost(batch, result.first_tick, LOST_TICK)
                 return result.first_tick, result.first_tick
-            if result.digest != batch.digest:
+            if not any(is_same_digest(result.digest, each) for each in (batch.digest, UNKNOWN_DIGEST)):
                 message = (
                     f'Idempotency-Key {batch.idempotency_key!r} was used on table "{batch.schema.name}" with other rows'
                 )
@@ -312,12 +312,13 @@ class BatchWriter:
                         f"a concurrent TRUNCATE deleted only a part of the batch with Idempotency-Key "
                         f"{batch.idempotency_key!r}, so a retry would store rows twice; TRUNCATE the table again first",
                     )
-                self._check_not_lost(batch, result)
+                self._check_not_lost(batch, result.first_tick, result.last_tick)
                 return result.first_tick, result.last_tick
             if batch.batch_key and result.may_have_lost_record and (lost := await self._find_stored_key(batch, result)):
                 is_retry, finish = True, FinishBatch(batch_key, result.routing.batch_id, *lost, True, is_permanent)
                 await self._dispatcher.submit_command(home_shard_id, finish)
                 continue
+            await self._check_restored_rows(batch, result.routing)
             renew = partial(self._dispatcher.submit_command, home_shard_id, replace(open_command, creates_record=False))
             published_tick, lagging_shards = self._get_published_tick(), self._get_lagging_shards()
             piece_ticks = await self._append_chunks(batch, maps, result, renew, is_retry or result.routing != routing)
@@ -330,6 +331,7 @@ class BatchWriter:
             while may_expire and self._get_published_tick() == published_tick:
                 await asyncio.sleep(LEASE_RETRY_S)
 
+        await self._check_restored_rows(batch, result.routing)  # A piece may have waited for the override of its shard.
         stored_ticks = [tick for tick in ticks if tick is not None] or [result.lease_tick]
         stored_ticks += [tick for each in piece_ticks.values() for tick in each.dropped_ticks]
         is_retained = batch.idempotency_key is not None
@@ -379,19 +381,19 @@ class BatchWriter:
         # See `_check_not_lost`. An unfinished batch may also lack its rows for shards that have lost nothing.
         return tick, tick if batch.is_stream and any(ticks[1] for ticks in shard_ticks) else ABANDONED_TICK
 
-    def _check_not_lost(self, batch: _Batch, record: BatchFinished) -> None:
+    async def _check_restored_rows(self, batch: _Batch, routing: Routing) -> None:
+        """No shard has a record of the restored pieces in `routing`, so a retry cannot replace the lost ones."""
+        if routing.has_restored_rows(batch.schema.truncated_tick):
+            await self._context.topology.refresh()
+            self._check_not_lost(batch, 0, 0)
+
+    def _check_not_lost(self, batch: _Batch, first_tick: int, last_tick: int) -> None:
         """A stream is exempt: it retries only its last batch, and must continue after the accepted loss."""
         if batch.is_stream:
             return
-        origin, ticks = batch.schema.origin, (record.first_tick, record.last_tick)
-        if origin and record.last_tick <= origin.tick - origin.tick_offset:  # A restore has stored the rows again.
-            ticks = (0, origin.finished_tick)
-        shards = [
-            f"shard-{each.shard_id}"
-            for each in list_lost_ticks(self._context.topology)
-            if each.table_id in ("", batch.schema.table_id) and each.affects_batches(*ticks)
-        ]
-        if shards or record.last_tick == LOST_TICK:
+        losses = list_affecting_losses(list_lost_ticks(self._context.topology), batch.schema, first_tick, last_tick)
+        shards = [f"shard-{each.shard_id}" for each in losses]
+        if shards or last_tick == LOST_TICK:
             raise DraftmarkError(
                 ErrorCode.ALREADY_EXISTS,
                 f"the recovery of {shards[0] if shards else 'a shard before the backup'} may have lost a part of the "

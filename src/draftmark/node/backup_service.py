@@ -23,17 +23,18 @@ from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.replication.client import ShardClient
-from draftmark.replication.override import LostTicks, list_lost_ticks
+from draftmark.replication.override import LostTicks, list_affecting_losses, list_lost_ticks
 from draftmark.rpc import Method
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation, parse_checksum
 from draftmark.storage.backup_rows import encode_parquet_files, read_batch
-from draftmark.storage.batch_archive import pack_records
+from draftmark.storage.batch_archive import compute_restore_tag, pack_records, view_restore_tags
 from draftmark.storage.shard_state import (
     ABANDONED_TICK,
     LOST_TICK,
     MAX_TICK,
     MIN_OWNER_TAG,
+    UNKNOWN_DIGEST,
     OpenRecord,
     ShardState,
     compute_owner_tag,
@@ -147,24 +148,31 @@ def _select_records(records: np.ndarray, owner_tags: np.ndarray, period: QuietPe
 
 
 def _mark_lost_records(records: np.ndarray, lost_ticks: list[LostTicks], schemas: list[TableSchema]) -> np.ndarray:
-    """Set LOST_TICK in `records` as `BatchWriter._check_not_lost` would decide, and return the mask of those."""
+    """Set LOST_TICK in the finished `records` as `list_affecting_losses` would decide, and return the mask of those."""
 
     def select_owned_records(schema: TableSchema) -> np.ndarray:
         return np.isin(records["expiry_age_us"], list(map(compute_owner_tag, schema.record_owner_ids)))
 
-    first_ticks, last_ticks = records["first_tick"].copy(), records["last_tick"].copy()
+    first_ticks, last_ticks = records["first_tick"], records["last_tick"]
+    is_ordinary = records["expiry_age_us"] < MIN_OWNER_TAG  # These name no table.
+    is_lost, has_own_ticks = np.zeros(len(records), np.bool_), np.ones(len(records), np.bool_)
     for schema in schemas if lost_ticks else ():
         if origin := schema.origin:
-            is_restored = select_owned_records(schema) & (last_ticks <= origin.tick - origin.tick_offset)
-            first_ticks[is_restored], last_ticks[is_restored] = 0, origin.finished_tick
-    is_lost, schemas_by_id = np.zeros(len(records), np.bool_), {each.table_id: each for each in schemas}
+            has_tag = view_restore_tags(records) == compute_restore_tag(int(origin.restore_id or 0))
+            is_restored = select_owned_records(schema) | (is_ordinary & has_tag)
+            is_restored &= last_ticks <= origin.tick - origin.tick_offset
+            has_own_ticks &= ~is_restored
+            if list_affecting_losses(lost_ticks, schema, 0, 0):
+                is_lost |= is_restored
+    schemas_by_id = {each.table_id: each for each in schemas}
     for lost in lost_ticks:
-        is_affected = lost.affects_batches(first_ticks, last_ticks)
+        is_affected = has_own_ticks & lost.affects_batches(first_ticks, last_ticks)
         if not lost.table_id:
             is_lost |= is_affected
-        elif owner := schemas_by_id.get(lost.table_id):  # The records of ordinary keys name no table.
-            is_lost |= is_affected & (select_owned_records(owner) | (records["expiry_age_us"] < MIN_OWNER_TAG))
-    records["last_tick"][is_lost] = LOST_TICK
+        elif owner := schemas_by_id.get(lost.table_id):
+            is_lost |= is_affected & (select_owned_records(owner) | is_ordinary)
+    is_lost &= last_ticks != ABANDONED_TICK  # A stream would continue after LOST_TICK.
+    last_ticks[is_lost] = LOST_TICK
     return is_lost
 
 
@@ -259,25 +267,33 @@ class _BackupService:
         tags = np.array(list(map(compute_owner_tag, request.owner_ids)), np.int64)
         await (topology := self._context.topology).refresh()
         lost_ticks, schemas = list_lost_ticks(topology), list(topology.tables.values())
-        stored_keys = store.open_stored_keys() if lost_ticks else iter(())
+        stream_keys = {
+            key: record._replace(expiry_age_us=compute_owner_tag(table_id))
+            for table_id, key, record in state.stream_keys.values()
+        }
+        stored_keys = chain(store.open_stored_keys(), [pack_records(stream_keys)]) if lost_ticks else iter(())
+        partial_counts = []
 
         def generate_records() -> Iterator[np.ndarray]:
             for part in stored_keys:  # They stand for the records that their home shards may have lost.
                 is_lost = _mark_lost_records(records := part.copy(), lost_ticks, schemas)
-                yield _select_records(records[is_lost], tags, period, state.age_us)
+                records = _select_records(records[is_lost], tags, period, state.age_us)
+                is_unfinished = np.fromiter(map(state.may_be_unfinished, records["digest"].tolist()), np.bool_)
+                records["last_tick"][is_unfinished], records["digest"][is_unfinished] = ABANDONED_TICK, UNKNOWN_DIGEST
+                yield records
             for part in chain(archived_records, [pack_records(state.finished_records | abandoned)]):
                 _mark_lost_records(records := _select_records(part, tags, period, state.age_us), lost_ticks, schemas)
+                partial_counts.append(int(np.sum(records["last_tick"] == ABANDONED_TICK)))
                 yield records
 
         def write_records() -> ExportRecordsResponse:
-            file_sizes, partial_count = {}, 0
+            file_sizes = {}
             for records in generate_records():
                 if len(records):
                     content = zstandard.ZstdCompressor(write_checksum=True).compress(records.tobytes())
                     name = request.location.write_checksummed_file(request.name_prefix, ".zst", content)
                     file_sizes[name] = len(content)
-                    partial_count += int(np.sum(records["last_tick"] == ABANDONED_TICK))
-            return ExportRecordsResponse(file_sizes, partial_count, open_ids)
+            return ExportRecordsResponse(file_sizes, sum(partial_counts), open_ids)
 
         return await self._run_in_thread(write_records)
 

@@ -17,6 +17,7 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import TableSchema
 
 
 class LostTicks(msgspec.Struct, frozen=True):
@@ -35,6 +36,16 @@ class LostTicks(msgspec.Struct, frozen=True):
 def list_lost_ticks(topology: Topology) -> list[LostTicks]:
     entry = topology.get_entry(LOST_TICKS_KEY)
     return decode_record(entry.value, list[LostTicks]) if entry else []
+
+
+def list_affecting_losses(
+    lost_ticks: list[LostTicks], schema: TableSchema, first_tick: int, last_tick: int
+) -> list[LostTicks]:
+    """Return those of `lost_ticks` that may include rows of the batch of `schema` with these ticks."""
+    if (origin := schema.origin) and last_tick <= origin.tick - origin.tick_offset:  # A restore stored the rows again.
+        first_tick, last_tick = 0, origin.finished_tick
+    own_losses = [each for each in lost_ticks if each.table_id in ("", schema.table_id)]
+    return [each for each in own_losses if each.affects_batches(first_tick, last_tick)]
 
 
 async def record_lost_ticks(topology: Topology, lost: LostTicks) -> None:

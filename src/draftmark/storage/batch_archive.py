@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 from draftmark.storage.data_files import DataFile, FileInfo, write_data_file
-from draftmark.storage.shard_state import MAX_TICK, MIN_OWNER_TAG, PACKED_RECORD, FinishedRecord
+from draftmark.storage.shard_state import MAX_TICK, MIN_OWNER_TAG, PACKED_RECORD, RESTORE_TAG_BYTES, FinishedRecord
 
 RECORD_TYPE = np.dtype(
     [("key", "<u8", 2), ("digest", "V16"), ("first_tick", "<i8"), ("last_tick", "<i8"), ("expiry_age_us", "<i8")]
@@ -71,6 +71,16 @@ class BatchArchive:
 
 def pack_records(records: Mapping[bytes, FinishedRecord]) -> np.ndarray:
     return np.frombuffer(b"".join(PACKED_RECORD.pack(key, *record) for key, record in records.items()), RECORD_TYPE)
+
+
+def view_restore_tags(records: np.ndarray) -> np.ndarray:
+    """Return a view of the first RESTORE_TAG_BYTES of each digest."""
+    return records.getfield(np.dtype(f"<u{RESTORE_TAG_BYTES}"), RECORD_TYPE["key"].itemsize)
+
+
+def compute_restore_tag(mask_change: int) -> int:
+    """`mask_change` is the random `TableOrigin.restore_id`."""
+    return mask_change % (1 << 8 * RESTORE_TAG_BYTES)
 
 
 def write_archive(directory: Path, records: Mapping[bytes, FinishedRecord]) -> BatchArchive:

@@ -37,6 +37,9 @@ class Routing(msgspec.Struct, frozen=True, array_like=True, gc=False):
     original_chunk_row_count: int = 0  # If positive, earlier attempts may have stored pieces of chunks of this size.
     restored: tuple[RestoredPieces, ...] = ()  # Oldest backup first. A piece omits the rows of earlier backups.
 
+    def has_restored_rows(self, truncated_tick: int) -> bool:
+        return any(tick > truncated_tick for each in self.restored for *_, tick in each.pieces)
+
     def adopt_chunks(self, proposal: "Routing") -> "Routing":
         """For a routing of format 2 or earlier, whose chunks were not measured and may exceed a log entry."""
         if proposal.chunk_row_count == self.chunk_row_count and not proposal.extra_chunk_starts:

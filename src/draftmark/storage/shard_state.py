@@ -23,6 +23,7 @@ import xxhash
 
 from draftmark.storage.commands import (
     BATCH_ID_BYTES,
+    DIGEST_BYTES,
     AddTombstone,
     AppendRows,
     Applied,
@@ -58,6 +59,8 @@ MIN_OWNER_TAG = 2**62  # No shard reaches this age.
 ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
 LOST_TICK = -1  # In a backup, the last tick of a batch of which an override may have lost a part. It has no digest.
 _UNFINISHED_SUFFIX = b"\xff" * 4  # Follows the batch id in the copied key of an unfinished batch. No piece id has it.
+UNKNOWN_DIGEST = bytes(DIGEST_BYTES)  # In a backup, of an abandoned batch that is known only from a stored key.
+RESTORE_TAG_BYTES = 4  # In an imported record that names no table, the first bytes of the digest identify its restore.
 PACKED_RECORD = struct.Struct("<16s16sqqq")  # A batch key and its FinishedRecord.
 
 
@@ -67,6 +70,10 @@ def compute_owner_tag(owner_id: str) -> int:
     `owner_id` is the table's id. Up to format 2 it is empty, and a restore of such records gives them its own id.
     """
     return MIN_OWNER_TAG | xxhash.xxh3_64_intdigest(owner_id.encode()) >> 2 if owner_id else MAX_TICK
+
+
+def is_same_digest(first: bytes, second: bytes) -> bool:
+    return first[RESTORE_TAG_BYTES:] == second[RESTORE_TAG_BYTES:]
 
 
 class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -122,7 +129,8 @@ FindRecord = Callable[[bytes, int], FinishedRecord | None]
 
 def _is_truncated(record: FinishedRecord, command: OpenBatch) -> bool:
     """Return whether `command` may use the key of `record` again, which must store no row twice."""
-    tick = max(record.first_tick, record.last_tick) if record.digest == command.digest else record.first_tick
+    is_retry = is_same_digest(record.digest, command.digest)
+    tick = max(record.first_tick, record.last_tick) if is_retry else record.first_tick
     return 0 < tick <= command.truncated_tick
 
 
@@ -268,9 +276,14 @@ class ShardState(msgspec.Struct):
         if record is None:
             return [None, None]
         piece_id = record.digest
-        if piece_id in self.stored_pieces or piece_id in self.permanent_pieces or piece_id.endswith(_UNFINISHED_SUFFIX):
+        if self.may_be_unfinished(piece_id):
             return [None if piece_id.startswith(command.batch_id) else record.last_tick, None]
         return [record.last_tick, record.last_tick]
+
+    def may_be_unfinished(self, piece_id: bytes) -> bool:
+        """`piece_id` is the digest of an entry of `stored_keys`."""
+        is_unreleased = piece_id in self.stored_pieces or piece_id in self.permanent_pieces
+        return is_unreleased or piece_id.endswith(_UNFINISHED_SUFFIX)
 
     def _truncate_open_record(self, command: OpenBatch, record: OpenRecord) -> OpenRecord | None:
         """The same rows keep their routing, since some of their pieces may have been stored after the truncation."""
