@@ -15,3 +15,8 @@ home shard abandons expired ones only once it has 50,000 unfinished batches.
 dropped. Batches that 0.3.0 opened expire as before, and a backup still records an unfinished batch as abandoned.
 
 **Test.** `test_unfinished_permanent_batch_is_completed_once_after_any_time` in `tests/store/test_writer.py`.
+
+**The original case.** It steps all clocks by 10 s at each tick. After the [fix for wrong clocks](bug-wrong-clock-expires-rows.md), ticks
+followed only one such step a second, the interval of the clock samples, and the case was stopped after 53 minutes. The controller now samples
+again when its own clock steps, which delays that tick by at most 0.1 s:
+`test_ticks_follow_a_step_of_all_clocks_before_the_next_round_of_samples`.

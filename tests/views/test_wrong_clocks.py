@@ -71,6 +71,21 @@ def test_controller_clock_far_ahead_moves_neither_watermark_nor_retention(
     asyncio.run(run())
 
 
+def test_ticks_follow_a_step_of_all_clocks_before_the_next_round_of_samples(tmp_path, monkeypatch):
+    monkeypatch.setattr("draftmark.controller.clock._SAMPLE_INTERVAL_S", 3600)
+    monkeypatch.setattr("draftmark.controller.clock._FIRST_SAMPLE_TIMEOUT_S", TIMEOUT_S)
+
+    async def run():
+        async with ClusterWithClocks(tmp_path, monkeypatch, 3) as cluster:
+            schema = await cluster.create_expiring_rows()
+            await cluster.wait_for_confirmed_tick()
+            cluster.offsets_us |= dict.fromkeys(cluster.node_ids, 400 * DAY_US)
+            view = await cluster.acquire_later_view()
+            assert view.tick > time.time_ns() // 1000 + 399 * DAY_US and count_modelled_rows(view, schema) == 100
+
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize("event", ["step", "restart", "reboot"])
 def test_jump_of_the_only_clock_does_not_count_toward_retention(tmp_path, monkeypatch, event):
     async def run():

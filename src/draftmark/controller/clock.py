@@ -114,6 +114,7 @@ class ClusterClock:
         self._context = context
         self._suspects = suspects
         self._offsets_us: dict[NodeRecord, int] = {}  # Another node's wall time minus this node's monotonic time.
+        self._own_offset_us = time.time_ns() // 1000 - _read_monotonic_us()
         self._has_sampled = asyncio.Event()
 
     async def run_samples(self) -> None:
@@ -128,6 +129,14 @@ class ClusterClock:
         with suppress(TimeoutError):
             async with asyncio.timeout(_FIRST_SAMPLE_TIMEOUT_S):
                 await self._has_sampled.wait()
+
+    async def resample_after_step(self) -> None:
+        """If this host's clock has stepped, the others may have too, and their earlier samples would outvote it."""
+        previous_us, self._own_offset_us = self._own_offset_us, time.time_ns() // 1000 - _read_monotonic_us()
+        if abs(self._own_offset_us - previous_us) > _TOLERANCE_US:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_FIRST_SAMPLE_TIMEOUT_S):
+                    await asyncio.gather(*map(self._sample_node, self._select_nodes()))
 
     def plan_tick(self, previous_tick: int, elapsed_us: int) -> tuple[int, ClockRecord]:
         """Return the next tick and its record. At least `elapsed_us` have passed since `previous_tick` was issued."""

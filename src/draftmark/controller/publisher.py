@@ -195,6 +195,7 @@ class Publisher:
                 self._clock.record = decode_record(clock_entry.value, ClockRecord)
             self._issued_tick = decode_record(entry.value, int) if entry else 0
             self._revisions[TICK_KEY] = entry.revision if entry else 0
+        await self._clock.resample_after_step()
         now_s = time.monotonic()
         tick, record = self._clock.plan_tick(self._issued_tick, int(1e6 * (now_s - self._issued_at_s)))
         covered_tick = min(
