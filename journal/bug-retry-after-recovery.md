@@ -39,7 +39,9 @@ Two more gaps were closed later:
 
 The tests are `test_late_retry_of_a_stream_batch_whose_record_is_lost_stores_no_row_twice` and
 `test_retry_of_a_batch_of_version_0_3_stores_no_row_twice`. On a cluster that was upgraded from 0.3.0 and then recovered from an old disk snapshot, 80 of 84
-retries were refused, and no row was stored twice.
+retries were refused, and no row was stored twice. An independent test of these two fixes resent 240 finished and interrupted batches of 0.3.0 on two
+upgraded clusters after such a recovery, one of them after a further backup and restore, and found no row twice; its review found that
+[backups omitted a stream's last key](bug-restored-batches-after-recovery.md).
 
 **Open, and no fix exists.** If a record of 0.3.0 is lost before it was copied, no byte in the cluster depends on its key. A retry then
 cannot be told from a new batch with the same rows. Refusing both would refuse every new key of that home shard, for `permanent:` keys forever, and so stop
