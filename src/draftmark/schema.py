@@ -161,14 +161,21 @@ class TableSchema(msgspec.Struct, frozen=True):
         """Return this schema with its dropped columns, also as it was before each time that a name was used again."""
         first_indices = {each.public_name: index for index, each in reversed(list(enumerate(self.columns)))}
         reuse_indices = [index for index, each in enumerate(self.columns) if index > first_indices[each.public_name]]
-        schemas = (self._restore_dropped_columns(count) for count in (len(self.columns), *reversed(reuse_indices)))
+        schemas = (self.restore_columns(count) for count in (len(self.columns), *reversed(reuse_indices)))
         return [schema for schema in schemas if schema != self]
 
-    def _restore_dropped_columns(self, column_count: int) -> "TableSchema":
-        """Keep the newest column of each public name among the first `column_count`, whether or not it was dropped."""
-        ordered = sorted(self.columns[:column_count], key=lambda each: not each.is_dropped)
+    @property
+    def min_column_count(self) -> int:
+        """The fewest first columns that include the time column and the placement column."""
+        names = (self.time_column, self.placement_column)
+        return max((index + 1 for index, each in enumerate(self.columns) if each.name in names), default=1)
+
+    def restore_columns(self, column_count: int) -> "TableSchema":
+        """Keep the first `column_count` columns, and make the newest of each name public even if it was dropped."""
+        columns = self.columns[: max(column_count, self.min_column_count)]
+        ordered = sorted(columns, key=lambda each: not each.is_dropped)
         names = set({column.public_name: column.name for column in ordered}.values())
-        schema = replace(self, columns=tuple(replace(each, is_dropped=each.name not in names) for each in self.columns))
+        schema = replace(self, columns=tuple(replace(each, is_dropped=each.name not in names) for each in columns))
         return schema.replace_group_columns(tuple(name for name in self.group_columns if name in names))
 
     def convert_public_rows(self, rows: pa.Table) -> pa.Table:

@@ -3,6 +3,7 @@
 import pyarrow as pa
 
 from draftmark.client.batching import MAX_PART_BYTES, cut_parts
+from draftmark.client.layouts import get_current_layout
 from draftmark.column_types import ColumnType
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
@@ -25,3 +26,13 @@ def test_parts_of_long_texts_carry_only_their_own_values():
 def test_parts_of_a_wide_table_have_fewer_rows():
     assert [part.num_rows for part in cut_values(["a"] * 130_000, 64)] == [130_000]
     assert [part.num_rows for part in cut_values(["a"] * 130_000, 65)] == [125_000, 5_000]
+
+
+def test_parts_are_small_enough_for_a_table_with_many_dropped_columns():
+    columns = [Column(f"c{index}", ColumnType.BIGINT, is_dropped=index > 0) for index in range(68)]
+    assert get_current_layout(TableSchema("events", tuple(columns))).is_wide
+    assert not get_current_layout(TableSchema("events", tuple(columns[:67]))).is_wide
+
+
+def test_part_of_a_wide_table_omits_its_columns_of_nulls():
+    assert [part.column_names for part in cut_values(["a", None], 100)] == [["c0"]]

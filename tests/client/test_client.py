@@ -24,12 +24,6 @@ from draftmark.client import batching, connection
 from draftmark.errors import ErrorCode
 
 
-@pytest.fixture
-def client(cluster):
-    with draftmark.connect([gateway.http_url for gateway in cluster.gateways], token=cluster.token) as client:
-        yield client
-
-
 @contextmanager
 def serve_lossy_proxy(target_url):
     """Forward each POST, then close the connection without a response."""

@@ -27,17 +27,6 @@ from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS
 from tests.loading.test_text_formats import CLEAN_NDJSON
 
 
-@pytest.fixture
-def run_command(cluster):
-    def run(command, *arguments, exit_code=0, standard_input=None):
-        arguments = [command, "--directory", str(cluster.directory), *map(str, arguments)]
-        result = CliRunner().invoke(main, arguments, standard_input, catch_exceptions=False)
-        assert result.exit_code == exit_code, result.output
-        return result
-
-    return run
-
-
 def read_value(run_command, sql, *options):
     return json.loads(run_command("sql", "--format", "json", *options, sql).stdout)["rows"][0][0]
 

@@ -3,7 +3,7 @@
 import codecs
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
@@ -21,12 +21,13 @@ from draftmark.cli.load_inputs import (
     open_files,
     print_notice,
     quote_identifier,
+    validate_file,
     validate_files,
 )
-from draftmark.cli.load_keys import derive_file_key, find_started_files, refuse_respelled_files, reserve_partitions
+from draftmark.cli.load_keys import find_started_files, refuse_respelled_files, reserve_partitions
+from draftmark.cli.load_retries import FileLoader
 from draftmark.client import Client
 from draftmark.client.answer import Answer
-from draftmark.client.batching import is_wide_table
 from draftmark.client.connection import DEFAULT_PARALLELISM
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.inference import SchemaInference
@@ -34,7 +35,6 @@ from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import DELIMITERS, Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 from draftmark.ingest.insert_result import InsertResult
-from draftmark.ingest.keys import FINGERPRINT_SEPARATOR
 from draftmark.schema import Column, TableSchema
 
 _VISIBILITY_TIMEOUT_S = 300
@@ -121,7 +121,8 @@ def load(
         inference = SchemaInference(declared_columns, notation.epoch_unit)
         schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), files, inference)
         _check_declared_types(schema, declared_columns)
-        validated_files = validate_files(files, schema, progress)
+        loader = FileLoader(client, schema, files, load_id)
+        validated_files = validate_files(files, partial(loader.validate_file, progress=progress))
         if not schema.table_id:
             refuse_respelled_files(validated_files)
             try:
@@ -131,8 +132,10 @@ def load(
                     raise
                 schema = client.get_table(schema.name)  # A concurrent load has created it.
                 _check_declared_types(schema, declared_columns)
-                validated_files = validate_files(files, schema, progress)
-        row_count = _store_files(client, schema, validated_files, load_id, parallelism, progress)
+                validated_files = validate_files(files, partial(validate_file, schema=schema, progress=progress))
+            loader = FileLoader(client, schema, files, load_id)
+        insert_file = partial(loader.insert_file, parallelism=parallelism)
+        row_count = _store_files(client, schema, validated_files, load_id, insert_file, progress)
         progress.update(progress.task_ids[-1], description="Waiting until the rows are visible")
         watermark = _wait_until_visible(client, schema)
         if client.get_table(schema.name).table_id != schema.table_id:
@@ -202,7 +205,12 @@ def _make_replaced_error(schema: TableSchema) -> DraftmarkError:
 
 
 def _store_files(
-    client: Client, schema: TableSchema, files: list[ValidatedFile], load_id: str, parallelism: int, progress: Progress
+    client: Client,
+    schema: TableSchema,
+    files: list[ValidatedFile],
+    load_id: str,
+    insert_file: Callable[[ValidatedFile], Iterator[InsertResult]],
+    progress: Progress,
 ) -> int:
     """Return the number of rows that were not visible before. A repeated part gets the watermark of the original."""
     answer = _read_watermark(client, schema)
@@ -216,7 +224,7 @@ def _store_files(
         with name_file_in_errors(file.name):
             if file.name not in started_names:
                 reserve_partitions(client, schema, file, load_id)
-            for result in _insert_file(client, schema, file, load_id, parallelism):
+            for result in insert_file(file):
                 progress.advance(task, result.row_count)
                 repeated_row_count += result.row_count if result.watermark <= earlier_watermark else 0
         if repeated_row_count:
@@ -226,22 +234,6 @@ def _store_files(
             )
         new_row_count += file.row_count - repeated_row_count
     return new_row_count
-
-
-def _insert_file(
-    client: Client, schema: TableSchema, file: ValidatedFile, load_id: str, parallelism: int
-) -> Iterator[InsertResult]:
-    # Options that change only later parts must conflict in part 0, before a row is stored.
-    idempotency_key = derive_file_key(file.digest, load_id) + FINGERPRINT_SEPARATOR + file.fingerprint
-    results = client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism)
-    try:
-        yield next(results)
-    except DraftmarkError as error:
-        if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
-            raise
-        was_wide = not is_wide_table(schema)
-        results = client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism, was_wide)
-    yield from results
 
 
 def _read_watermark(client: Client, schema: TableSchema) -> Answer:

@@ -4,7 +4,7 @@ import dataclasses
 import os
 import shutil
 import tempfile
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cache
@@ -159,11 +159,13 @@ def infer_schema(table_name: str, files: dict[str, InputFile], inference: Schema
     return inference.build_schema(table_name)
 
 
-def validate_files(files: dict[str, InputFile], schema: TableSchema, progress: Progress) -> list[ValidatedFile]:
+def validate_files(
+    files: dict[str, InputFile], validate: Callable[[str, InputFile], ValidatedFile]
+) -> list[ValidatedFile]:
     """Return the distinct files that have rows, and print what will not be stored."""
     distinct_files: dict[bytes, ValidatedFile] = {}
     for name, file in files.items():
-        validated = _validate_file(name, file, schema, progress)
+        validated = validate(name, file)
         for omission in sorted(file.notation.omissions):
             print_notice(f"{name}: skipping {omission}")
         if validated.row_count and (first := distinct_files.setdefault(validated.digest, validated)) is not validated:
@@ -174,7 +176,7 @@ def validate_files(files: dict[str, InputFile], schema: TableSchema, progress: P
     return list(distinct_files.values())
 
 
-def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Progress) -> ValidatedFile:
+def validate_file(name: str, file: InputFile, schema: TableSchema, progress: Progress) -> ValidatedFile:
     task = progress.add_task(f"Validating {escape_unprintable(Path(name).name)}", total=None)
     partition_names = find_partition_columns(schema, file.path)
     stored_values: list[object] = []

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 import xxhash
 
 from draftmark.column_types import ColumnType
+from draftmark.ingest.decoding.limits import MAX_DECODED_BYTES
 from draftmark.ingest.decoding.texts import convert_texts
 from draftmark.ingest.keys import split_fingerprint
 from draftmark.schema import TableSchema
@@ -63,6 +64,11 @@ class RowFingerprint:
 
 def is_wide_table(schema: TableSchema) -> bool:
     return schema.raw_row_bytes > _MAX_NARROW_ROW_BYTES
+
+
+def can_have_narrow_parts(schema: TableSchema) -> bool:
+    """Return whether a part of MAX_PART_ROW_COUNT rows is within the gateway's limit, which counts dropped columns."""
+    return schema.raw_row_bytes * MAX_PART_ROW_COUNT <= MAX_DECODED_BYTES
 
 
 def cut_parts(schema: TableSchema, tables: Iterable[pa.Table], is_wide: bool | None = None) -> Iterator[pa.Table]:
@@ -125,4 +131,6 @@ def build_part(schema: TableSchema, slices: list[pa.Table]) -> pa.Table:
         if column.type is ColumnType.NUMERIC:  # The gateway would take a scaled integer for the value.
             decimals = rows[index].combine_chunks().cast(pa.decimal128(19)).view(column.arrow_type)
             rows = rows.set_column(index, column.name, decimals)
+    if is_wide_table(schema) and rows.num_rows:  # Columns of NULLs could take a narrow part past the limit of a body.
+        return rows.select([index for index, each in enumerate(rows.columns) if each.null_count < len(each)] or [0])
     return rows

@@ -1,5 +1,6 @@
 """The client: inserts that store each row once, and queries that see them."""
 
+import operator
 import os
 import re
 import threading
@@ -7,6 +8,7 @@ import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from functools import partial
 from itertools import chain
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -25,6 +27,7 @@ from draftmark.client.batching import (
     derive_part_key,
 )
 from draftmark.client.conversion import convert_to_arrow
+from draftmark.client.layouts import PartLayout, ReplayBuffer, get_current_layout, list_retry_layouts, try_layouts
 from draftmark.client.transport import Transport
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.columnar import is_nested_type
@@ -122,32 +125,54 @@ class Client:
 
     def _insert_table(self, table_name: str, table: pa.Table, idempotency_key: str, is_keyed: bool) -> InsertResult:
         if _is_single_request(table):
-            return self._send_rows(table_name, "", table, idempotency_key)
-        schema = self.get_table(table_name)
-        tables = _convert_rows(schema, table)
-        used_keys = self.find_used_keys(schema, [idempotency_key, f"{idempotency_key}-0"]) if is_keyed else set()
-        if idempotency_key in used_keys:
             try:
-                self._repeat_used_parts(schema, tables, idempotency_key)
-            except DraftmarkError as error:
-                if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT or table.nbytes > MAX_PART_BYTES:
+                return self._send_rows(table_name, "", table, idempotency_key)
+            except DraftmarkError as error:  # The limit also counts the columns that `table` lacks.
+                if error.code is not ErrorCode.LIMIT_EXCEEDED:
                     raise
-                # Version 0.2.0 sent this many rows in one request.
-                return self._send_rows(table_name, schema.table_id, build_part(schema, tables), idempotency_key)
-        elif used_keys:
-            return self._resume_numbered_batches(schema, ([item] for item in tables), idempotency_key)
-        return _combine_results(self.insert_parts(schema, tables, idempotency_key, DEFAULT_PARALLELISM))
+        stored = self._get_stored_table(table_name)
+        used_keys = self.find_used_keys(stored, [idempotency_key, f"{idempotency_key}-0"]) if is_keyed else set()
+        if idempotency_key in used_keys:
+            return self._resume_table(stored, table, idempotency_key)
+        layout = get_current_layout(stored)
+        tables = _convert_rows(layout.schema, table)
+        if used_keys:
+            return self._resume_numbered_batches(layout, ([item] for item in tables), idempotency_key)
+        return self._insert_tables(layout, tables, idempotency_key)
 
-    def _repeat_used_parts(self, schema: TableSchema, tables: list[pa.Table], idempotency_key: str) -> None:
-        """Send only the parts that an earlier call has sent, so that a conflict in any of them stores nothing."""
-        for index, rows in enumerate(cut_parts(schema, tables)):
-            for key in self.find_used_keys(schema, [derive_part_key(idempotency_key, index)]):
-                self._send_rows(schema.name, schema.table_id, rows, key)
+    def _resume_table(self, stored: TableSchema, table: pa.Table, idempotency_key: str) -> InsertResult:
+        def resume_parts(layout: PartLayout) -> InsertResult:
+            tables = _convert_rows(layout.schema, table)
+            # The parts that an earlier call has sent come first, so that a conflict in any of them stores nothing.
+            for index, rows in enumerate(cut_parts(layout.schema, tables, layout.is_wide)):
+                for key in self.find_used_keys(stored, [derive_part_key(idempotency_key, index)]):
+                    self._send_rows(stored.name, stored.table_id, rows, key, **layout.parameters)
+            return self._insert_tables(layout, tables, idempotency_key)
+
+        def resend_whole(layout: PartLayout) -> InsertResult:
+            rows = build_part(layout.schema, _convert_rows(layout.schema, table))
+            return self._send_rows(stored.name, stored.table_id, rows, idempotency_key, **layout.parameters)
+
+        layouts = list_retry_layouts(stored)
+        attempts = [partial(resume_parts, layout) for layout in layouts]
+        if table.nbytes <= MAX_PART_BYTES:  # An earlier call, also of version 0.2.0, may have sent one request.
+            attempts += [partial(resend_whole, layout) for layout in layouts]
+        return try_layouts(attempts, operator.call)
+
+    def _insert_tables(
+        self,
+        layout: PartLayout,
+        tables: Iterable[pa.Table],
+        idempotency_key: str,
+        parallelism: int = DEFAULT_PARALLELISM,
+    ) -> InsertResult:
+        return _combine_results(self.insert_parts(layout.schema, tables, idempotency_key, parallelism, layout))
 
     def _resume_numbered_batches(
-        self, schema: TableSchema, batches: Iterator[list[pa.Table]], idempotency_key: str
+        self, layout: PartLayout, batches: Iterator[list[pa.Table]], idempotency_key: str
     ) -> InsertResult:
         """Complete a call of version 0.2.0, which sent batch N under `idempotency_key`-N, if batch 0 is that call's."""
+        schema = layout.schema
 
         def send_batch(index: int, tables: list[pa.Table]) -> InsertResult:
             return self._send_rows(
@@ -161,7 +186,7 @@ class Client:
             if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
                 raise
             tables = chain(first_batch, chain.from_iterable(batches))
-            return _combine_results(self.insert_parts(schema, tables, idempotency_key, DEFAULT_PARALLELISM))
+            return self._insert_tables(layout, tables, idempotency_key)
         return _combine_results([first_result, *(send_batch(*item) for item in enumerate(batches, 1))])
 
     def insert_batches(
@@ -169,16 +194,32 @@ class Client:
     ) -> InsertResult:
         """Store the rows of `batches`, each of which is validated whole. A retry may divide the rows differently."""
         _check_key(idempotency_key)
-        schema = self.get_table(table_name)
-        converted = (_convert_rows(schema, batch) for batch in batches)
-        used_keys = self.find_used_keys(schema, [idempotency_key, f"{idempotency_key}-0"])
+        stored = self._get_stored_table(table_name)
+        used_keys = self.find_used_keys(stored, [idempotency_key, f"{idempotency_key}-0"])
         with _name_key_in_errors(idempotency_key):
             if idempotency_key in used_keys:
-                parallelism = 1  # No new part is sent beside one that conflicts.
-            elif used_keys:
-                return self._resume_numbered_batches(schema, converted, idempotency_key)
-            tables = chain.from_iterable(converted)
-            return _combine_results(self.insert_parts(schema, tables, idempotency_key, parallelism))
+                return self._resume_batches(stored, ReplayBuffer(batches), idempotency_key)
+            layout = get_current_layout(stored)
+            converted = (_convert_rows(layout.schema, batch) for batch in batches)
+            if used_keys:
+                return self._resume_numbered_batches(layout, converted, idempotency_key)
+            return self._insert_tables(layout, chain.from_iterable(converted), idempotency_key, parallelism)
+
+    def _resume_batches(
+        self, stored: TableSchema, batches: ReplayBuffer[pa.Table], idempotency_key: str
+    ) -> InsertResult:
+        def convert_batches(layout: PartLayout, items: Iterable[pa.Table]) -> Iterator[pa.Table]:
+            return chain.from_iterable(_convert_rows(layout.schema, batch) for batch in items)
+
+        def confirm_layout(layout: PartLayout) -> PartLayout:
+            rows = next(cut_parts(layout.schema, convert_batches(layout, batches), layout.is_wide))
+            self._send_rows(stored.name, stored.table_id, rows, idempotency_key, **layout.parameters)
+            return layout
+
+        layouts = list_retry_layouts(stored)
+        layout = try_layouts(layouts, confirm_layout) if len(layouts) > 1 else layouts[0]
+        # With a parallelism of 1, no new part is sent beside one that conflicts.
+        return self._insert_tables(layout, convert_batches(layout, batches.drain_items()), idempotency_key, 1)
 
     def insert_parts(
         self,
@@ -186,17 +227,19 @@ class Client:
         tables: Iterable[pa.Table],
         idempotency_key: str,
         parallelism: int,
-        is_wide: bool | None = None,
+        layout: PartLayout | None = None,
     ) -> Iterator[InsertResult]:
         """Store canonical rows in the table with `schema.table_id`, and yield the result of each request."""
+        layout = layout or get_current_layout(schema)
 
         def send_part(index: int, rows: pa.Table) -> InsertResult:
-            return self._send_rows(schema.name, schema.table_id, rows, derive_part_key(idempotency_key, index))
+            key = derive_part_key(idempotency_key, index)
+            return self._send_rows(schema.name, schema.table_id, rows, key, **layout.parameters)
 
         pending: set[Future[InsertResult]] = set()
         executor = ThreadPoolExecutor(parallelism, "insert")
         try:
-            for index, rows in enumerate(cut_parts(schema, tables, is_wide)):
+            for index, rows in enumerate(cut_parts(schema, tables, layout.is_wide)):
                 # Part 0 is sent alone, so that nothing is stored if it conflicts with an earlier use of the key.
                 if len(pending) >= parallelism or index == 1:
                     finished, pending = wait(pending, return_when=FIRST_COMPLETED)
@@ -209,9 +252,14 @@ class Client:
     def get_table(self, table_name: str) -> TableSchema:
         return msgspec.json.decode(self._get_resource(_format_table_path(table_name)), type=TableSchema)
 
-    def refresh_table(self, schema: TableSchema) -> TableSchema:
+    def _get_stored_table(self, table_name: str) -> TableSchema:
+        body = self._get_resource(f"{_format_table_path(table_name)}?include_dropped=true")
+        return msgspec.json.decode(body, type=TableSchema)
+
+    def refresh_table(self, schema: TableSchema, includes_dropped: bool = False) -> TableSchema:
         """Return the current definition, unless another table has taken the name."""
-        return msgspec.json.decode(self._call_table("GET", schema, ""), type=TableSchema)
+        body = self._call_table("GET", schema, "", query="&include_dropped=true" if includes_dropped else "")
+        return msgspec.json.decode(body, type=TableSchema)
 
     def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None = None) -> StreamPosition:
         """Apply `change` if the stream `name` is at `change.expected`, and return its position."""
@@ -232,8 +280,10 @@ class Client:
         """Return whether the table may hold files that were loaded without a permanent key."""
         return msgspec.json.decode(self._call_table("GET", schema, "/keys"))["has_unrecorded_files"]
 
-    def _call_table(self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None) -> bytes:
-        path = f"{_format_table_path(schema.name)}{suffix}?table_id={quote(schema.table_id)}"
+    def _call_table(
+        self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None, query: str = ""
+    ) -> bytes:
+        path = f"{_format_table_path(schema.name)}{suffix}?table_id={quote(schema.table_id)}{query}"
         return self._transport.send_request(
             method, path, body, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._insert_retry_s
         )
@@ -246,8 +296,11 @@ class Client:
             "GET", path, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._query_retry_s
         )
 
-    def _send_rows(self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str) -> InsertResult:
+    def _send_rows(
+        self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str, **parameters: str
+    ) -> InsertResult:
         options = ({"table_id": table_id} if table_id else {}) | ({"local": "true"} if self.is_local_load else {})
+        options |= parameters
         body = self._transport.send_request(
             "POST",
             f"{_format_table_path(table_name)}/rows" + (f"?{urlencode(options)}" if options else ""),

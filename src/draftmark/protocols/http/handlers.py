@@ -15,6 +15,7 @@ from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLim
 from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
+from draftmark.ingest.decoding.limits import MAX_DECODED_BYTES
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.keys import MAX_LOOKUP_KEY_COUNT, check_idempotency_key
 from draftmark.ingest.streams import PositionChange
@@ -72,6 +73,7 @@ class Handlers:
             check_idempotency_key(idempotency_key)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
         schema = await self._get_schema(request, "INSERT")
+        column_count = _parse_column_count(request, schema)
         if is_local := request.query.get("local") == "true":
             _require_local_peer(request)
         size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
@@ -93,18 +95,38 @@ class Handlers:
                     )
                     if not any(column.is_dropped for column in schema.columns):
                         chunks.clear()  # Otherwise `_insert_or_complete` may decode them again.
-                    record_size(rows.get_total_buffer_size())
+                    record_size(rows.get_total_buffer_size() + _measure_dropped_columns(table, rows.num_rows))
                     user = request[USER_KEY]
                     return await self._gateway.insert_rows(table, rows, idempotency_key, user, is_local, is_retry_only)
 
-                result = await _insert_or_complete(schema, idempotency_key, decode_and_insert)
+                try:
+                    if column_count is None:
+                        result = await _insert_or_complete(schema, idempotency_key, decode_and_insert)
+                    else:
+                        result = await decode_and_insert(schema.restore_columns(column_count), False)
+                except DraftmarkError as error:
+                    if error.code is ErrorCode.LIMIT_EXCEEDED and idempotency_key is not None:
+                        await self._refuse_large_retry(schema, idempotency_key, error)
+                    raise
         notices = {"skipped": sorted(omissions)} if omissions else {}
         return create_json_response(msgspec.structs.asdict(result) | notices)
+
+    async def _refuse_large_retry(self, schema: TableSchema, idempotency_key: str, error: DraftmarkError) -> None:
+        """ADD COLUMN can take a stored batch past the limit. Splitting it, as `error` advises, would duplicate rows."""
+        if await self._gateway.find_used_keys(schema, [idempotency_key]):
+            raise DraftmarkError(
+                error.code,
+                f"{error.message.partition(';')[0]}, but Idempotency-Key {idempotency_key!r} is in use, so splitting "
+                "the batch could store rows twice; repeat it with ?column_count=N, where N is the number of columns, "
+                "dropped ones included, that the table had at its first attempt",
+            )
 
     async def list_tables(self, request: web.Request) -> web.Response:
         return create_json_response({"tables": await self._gateway.list_tables(request[USER_KEY])})
 
     async def get_table(self, request: web.Request) -> web.Response:
+        if request.query.get("include_dropped") == "true":
+            return create_json_response(await self._get_schema(request, "INSERT"))
         return create_json_response((await self._get_schema(request, None)).to_public())
 
     async def exchange_position(self, request: web.Request) -> web.Response:
@@ -159,6 +181,23 @@ async def _insert_or_complete(
                     if retry_error.retryable:
                         raise
         raise
+
+
+def _parse_column_count(request: web.Request, schema: TableSchema) -> int | None:
+    if (text := request.query.get("column_count")) is None:
+        return None
+    if text not in map(str, range(schema.min_column_count, len(schema.columns) + 1)):
+        message = f"column_count must be an integer from {schema.min_column_count} to {len(schema.columns)}"
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+    return int(text)
+
+
+def _measure_dropped_columns(schema: TableSchema, row_count: int) -> int:
+    """Return the bytes of the NULLs that the gateway adds for them, which count toward the limit of a decoded batch."""
+    if row_count * schema.raw_row_bytes > MAX_DECODED_BYTES:
+        message = f"with the table's dropped columns, the decoded batch exceeds {MAX_DECODED_BYTES >> 20} MiB"
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"{message}; split it")
+    return row_count * (schema.raw_row_bytes - schema.to_public().raw_row_bytes)
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
