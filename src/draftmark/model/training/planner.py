@@ -38,9 +38,9 @@ _STRUCTURE_SAMPLE_SIZE = 1_000_000
 _TIME_CONTEXT_COUNT = 200
 _MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
 _MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The first may take twice the sample's share.
-# Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
-_MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
-_MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
+# Shares of the budget. Keys and their totals are never dropped to fit it, so they can take a window past it.
+_MIN_TIER_SHARE, _TOTALS_SHARE = 0.2, 0.25
+_MIN_TOTALS_LIMIT_BYTES = 32_000_000
 _EXACT_KEY_GROWTH = 128  # Extensions can multiply the rows by about this, before a key lacks required exact totals.
 _GROWN_BYTES_EXPONENT = 0.5  # An extended window's bytes grow with about this power of its rows.
 _FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
@@ -136,8 +136,8 @@ def _count_structure_bytes(structure: Structure) -> float:
 def _plan_families(
     structure: Structure, all_keys: list[FamilyKeys], sample: TrainingSample, limits: WindowLimits, used_bytes: float
 ) -> list[FamilyPlan]:
-    encoding, total_bytes = structure.encoding, _EXACT_TOTALS_SHARE * limits.budget_bytes
-    exact_bytes = min(max(total_bytes, _MIN_EXACT_TOTALS_LIMIT_BYTES), limits.max_exact_total_bytes)
+    encoding, total_bytes = structure.encoding, max(_TOTALS_SHARE * limits.budget_bytes, _MIN_TOTALS_LIMIT_BYTES)
+    exact_bytes = min(total_bytes, limits.max_exact_total_bytes)
     exact_counts = _count_summed_keys(all_keys, exact_bytes, 8 * encoding.weight_count)
     # A rounded total takes a host a few bits, and only if it has rows of the key. The model stores its deviation too.
     rounded_counts = _count_summed_keys(all_keys, total_bytes, 6 * encoding.weight_count + 4)
