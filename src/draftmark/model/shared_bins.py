@@ -34,7 +34,7 @@ class SharedBins(NamedTuple):
         return bool((errors > self.magnitudes @ allowed_counts).any())
 
 
-def _read_key_totals(family: Family, weights: list[int]) -> np.ndarray:
+def read_key_totals(family: Family, weights: list[int]) -> np.ndarray:
     """Return [index in `weights`, key], with NaN for the keys that have no sums."""
     marginals = family.marginals
     totals = np.full((len(weights), len(marginals.row_counts)), np.nan)
@@ -67,7 +67,7 @@ def measure_shared_bins(model: Model, name: str) -> SharedBins | None:
         return None
     family = min(families, key=lambda each: len(each.marginals.row_counts))
     weights, table = [each[SUM] for each in encoding.measure_weights.values()], model.families[0].marginals
-    totals, bin_sums = _read_key_totals(family, weights), _read_bin_sums(table, column, weights)
+    totals, bin_sums = read_key_totals(family, weights), _read_bin_sums(table, column, weights)
     codes, is_summed = family.get_codes(name, np.arange(totals.shape[1])), ~np.isnan(totals[0])
     key_bins, key_counts, size = bins.take(codes), family.marginals.row_counts, bin_sums.shape[1]
 

@@ -17,6 +17,7 @@ from draftmark.model.format.rollups import Rollups
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable, find_keys
 from draftmark.model.keys import KeySet
+from draftmark.model.pair_totals import PairTotals
 from draftmark.model.point_model import open_point_model
 from draftmark.model.shared_bins import SharedBins, measure_shared_bins
 from draftmark.model.simd.bits import WORD_BITS
@@ -59,6 +60,12 @@ class WindowModel(Model):
         self._key_masks: dict[tuple[int, int], np.ndarray] = {}
         self._sampled_keys: dict[tuple[int, int], np.ndarray] = {}
         self._shared_bins: dict[str, SharedBins | None] = {}
+        self._pair_totals: dict[int, PairTotals] = {}
+
+    def get_pair_totals(self, family: int) -> PairTotals:
+        if family not in self._pair_totals:
+            self._pair_totals[family] = PairTotals(self.mixture, family)
+        return self._pair_totals[family]
 
     def get_shared_bins(self, name: str) -> SharedBins | None:
         if name not in self._shared_bins:

@@ -177,6 +177,7 @@ class Aggregation(msgspec.Struct, frozen=True):
     top_groups: TopGroups | None = None
     value_partition: tuple[int, int] | None = None  # (index, count): a scan counts only those distinct values.
     needs_limits: bool = False  # Asks a model for GroupEstimates.limits.
+    is_selected: bool = False  # Whether HAVING, LIMIT or an outer query may omit groups because of their measures.
 
     def mark_existence_tests(self) -> "Aggregation":
         """Return this for use as some of a result's groups. Without keys, only its counts tell if it has a row."""

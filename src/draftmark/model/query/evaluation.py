@@ -101,6 +101,7 @@ class Evaluation:
             raise build_exact_error("the models do not give this aggregate with a row expression such as a > b")
         start_cpu_s = time.thread_time()
         self.index, self.settings, self._predicate = index, settings, aggregation.predicate
+        self._is_selected = aggregation.is_selected
         for measure in aggregation.measures:
             index.check_overflow(measure)
         boxes = index.split_predicate(aggregation.predicate)
@@ -185,7 +186,8 @@ class Evaluation:
 
     def _run_pass(self, plan: FilterPlan, operand: Operand) -> Pass:
         is_integer = not operand.column or self.index.summaries[operand.column].type is not StorageType.DOUBLE
-        return Pass(operand, plan.sum_groups(self.table, operand, self.settings.constants), self.listed, is_integer)
+        groups = plan.sum_groups(self.table, operand, self.settings.constants, self._is_selected)
+        return Pass(operand, groups, self.listed, is_integer)
 
     def _choose_first_operand(self, measures: tuple[Measure, ...]) -> Operand:
         """The first pass finds the groups, and also serves a measure if it can."""

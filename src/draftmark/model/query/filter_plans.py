@@ -23,6 +23,7 @@ from draftmark.model.query.pools import DeltaPool, SamplePool, WindowPool
 from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_boxes
 from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.thinning import thin_samples
+from draftmark.model.query.unsummed_keys import add_assumed_keys, widen_to_limits
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.model.simd.lanes import TINY, allocate_aligned
 from draftmark.query_budget import MAX_QUERY_BYTES, ByteScope, charge_bytes, check_budget
@@ -117,8 +118,10 @@ class FilterPlan:
         """Return whether every mixture has sums of the column, so that a pass over it also counts all rows."""
         return all(plan.has_sums(name) for plan in self.mixtures)
 
-    def sum_groups(self, table: IdTable, operand: Operand, constants: ErrorConstants) -> np.ndarray:
-        """Return the GROUP of each id in `table` and time group, flattened."""
+    def sum_groups(
+        self, table: IdTable, operand: Operand, constants: ErrorConstants, is_selected: bool = False
+    ) -> np.ndarray:
+        """Return the GROUP of each id in `table` and time group, flattened. `is_selected` is as in Aggregation."""
         groups, first_assumed_keys = self._allocate_groups(table), {}
         for window in self.mixtures:
             check_budget()
@@ -135,7 +138,7 @@ class FilterPlan:
         for delta in self.exact_deltas:
             delta.add_exact_rows(table, operand, groups)
         if first_assumed_keys:
-            self._add_assumed_keys(first_assumed_keys, table, operand, groups, constants)
+            self._add_assumed_keys(first_assumed_keys, table, operand, groups, constants, is_selected)
         rates = [float(window.model.mixture.sample.rate) for window in self.mixtures if window.has_unlocated_rows()]
         if rates and constants.evidence:
             add_sampling_errors(groups[:-1].reshape(-1), 1 / min(rates))
@@ -148,17 +151,21 @@ class FilterPlan:
         operand: Operand,
         groups: np.ndarray,
         constants: ErrorConstants,
+        is_selected: bool,
     ) -> None:
         """Add each window's keys from its item of `first_keys` on. The samples of all windows test them together."""
         with ByteScope():
             assumed, sums = self._allocate_groups(table), np.zeros(4)
             for window, first_key in first_keys.items():
                 check_budget()
-                sums += window.add_assumed_keys(table, operand, assumed, constants, first_key)
+                add_assumed_keys(window, first_key, table, operand, assumed, constants)
+                sums += window.measure_bin_biases(operand, first_key)
             max_weight = 1 / min(float(window.model.mixture.sample.rate) for window in first_keys)
             limits = float(operand.minimum / operand.unit), float(operand.maximum / operand.unit)
             biases = tuple((sums[1::2] / (sums[::2] + TINY)).tolist())
             add_assumed_groups(assumed[:-1].reshape(-1), max_weight, biases, limits, groups[:-1].reshape(-1))
+            if is_selected and operand.column and not operand.counts_values:
+                widen_to_limits(first_keys, table, assumed, max_weight, groups)
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> tuple[Points, float]:
         """Return the matching points, and the most rows that a point can stand for, or 0 if all rows are points."""

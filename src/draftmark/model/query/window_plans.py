@@ -182,12 +182,12 @@ class WindowPlan:
         groups: np.ndarray,
         constants: ErrorConstants,
         key_range: tuple[int, int] | None = None,
+        uses_sample: bool = False,
     ) -> None:
-        """Add the selected keys, or those in the half-open `key_range`, which starts or ends with the family."""
+        """Add the selected keys, or those in the half-open `key_range`. `uses_sample` forces their sampled rows."""
         measure = self.scale_measure(operand)
         if measure.column < 0 and self._add_bin_counts(table, groups):
             return
-        uses_sample = key_range is not None and key_range[1] == len(self.key_table.row_counts)
         for offset, filters in self._iterate_parts():
             keys, indices = self._select_listed(table, offset)
             positions = slice(*keys.searchsorted(key_range)) if key_range else slice(None)
@@ -196,13 +196,9 @@ class WindowPlan:
             key_mask = self.model.mark_sampled_keys(self.family_index, *key_range) if key_range else None
             self.sample.add_evidence(table, measure, groups, key_mask)
 
-    def add_assumed_keys(
-        self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants, first_key: int
-    ) -> tuple[float, ...]:
-        """Add the selected keys from `first_key` on. Return the result of `sum_bin_biases` for their sampled rows."""
-        key_range = first_key, len(self.key_table.row_counts)
-        self.add_estimates(table, operand, groups, constants, key_range)
-        key_mask = self.model.mark_sampled_keys(self.family_index, *key_range)
+    def measure_bin_biases(self, operand: Operand, first_key: int) -> tuple[float, ...]:
+        """Return the result of `sum_bin_biases` for the sampled rows of the keys from `first_key` on."""
+        key_mask = self.model.mark_sampled_keys(self.family_index, first_key, len(self.key_table.row_counts))
         return self.sample.measure_bin_biases(self.scale_measure(operand), key_mask)
 
     def _select_listed(self, table: IdTable, offset: int) -> tuple[np.ndarray, np.ndarray]:

@@ -165,7 +165,10 @@ def estimate_with_cubes(index: TableIndex, aggregation: Aggregation, estimate: I
     measures, groups = answer
     intervals = dict(zip(measures, groups.measures, strict=True))
     if others := tuple(each for each in aggregation.measures if each not in intervals):
-        estimates = estimate(index, Aggregation(aggregation.predicate, aggregation.group_keys, others))
+        request = Aggregation(
+            aggregation.predicate, aggregation.group_keys, others, is_selected=aggregation.is_selected
+        )
+        estimates = estimate(index, request)
         keys = [pa.concat_arrays(pair) for pair in zip(estimates.keys, groups.keys, strict=True)]
         indices = find_rows(keys, estimates.group_count, groups.group_count)
         if (indices < 0).any():

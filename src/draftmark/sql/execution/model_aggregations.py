@@ -165,11 +165,9 @@ def estimate_aggregation(schema: TableSchema, aggregation: Aggregation, estimate
     other_keys = tuple(key for key in aggregation.group_keys if key not in joined_keys)
     parts, key_parts = [], []
     for labels, predicate in _split_by_labels(aggregation.predicate, joined_keys, estimate):
-        part = _estimate_measures(
-            schema,
-            Aggregation(predicate, other_keys, (*aggregation.measures, _COUNT_ROWS)).mark_existence_tests(),
-            estimate,
-        )
+        measures = (*aggregation.measures, _COUNT_ROWS)
+        request = Aggregation(predicate, other_keys, measures, is_selected=aggregation.is_selected)
+        part = _estimate_measures(schema, request.mark_existence_tests(), estimate)
         label_arrays = [pa.repeat(pa.scalar(label, pa.int64()), part.group_count) for label in labels]
         key_parts.append(dict(zip((*other_keys, *joined_keys), (*part.keys, *label_arrays), strict=True)))
         parts.append(part)

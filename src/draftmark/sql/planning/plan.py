@@ -73,6 +73,7 @@ class AggregateScan:
     measures: tuple[MeasureRequest, ...]
     measure_types: tuple[SqlType, ...]
     top_groups: TopGroups | None
+    is_selected: bool  # As in Aggregation.
 
     def __post_init__(self) -> None:
         # These run as they are if the scan has no prerequisites. Otherwise, compiling them validates the filters.
@@ -91,7 +92,8 @@ class AggregateScan:
             conditions = [case.condition for case in cases if case.condition is not TRUE]
             predicate = compiler.compile_condition(build_and(condition, *conditions) if conditions else condition)
             keys = tuple(dict.fromkeys(case.key for case in cases if case.key is not None))
-            aggregations.append((cases, Aggregation(predicate, keys, measures, self.top_groups)))
+            aggregation = Aggregation(predicate, keys, measures, self.top_groups, is_selected=self.is_selected)
+            aggregations.append((cases, aggregation))
         return aggregations[:1] + [item for item in aggregations[1:] if item[1].predicate != NO_ROWS]
 
     def list_conditions(self) -> list[Expression]:
@@ -325,9 +327,8 @@ class SelectPlan:
         """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
         scan = self.stage.source
         assert isinstance(scan, AggregateScan)
-        scan = AggregateScan(
-            TableRows(condition), scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups
-        )
+        fields = scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups, scan.is_selected
+        scan = AggregateScan(TableRows(condition), *fields)
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
         property_names = ("output_slot_indices", "hidden_sort_keys", "can_lose_width")
         stage = _copy_with_properties(self.stage, property_names, source=scan)

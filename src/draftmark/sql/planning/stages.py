@@ -29,7 +29,16 @@ from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
 from draftmark.sql.planning.grouping import plan_key_cases
 from draftmark.sql.planning.measures import MAX_MEASURE_COUNT, MeasurePlanner, build_average, get_aggregate_type
-from draftmark.sql.planning.plan import AggregateScan, Concatenation, PreviewScan, Regroup, Stage, TableRows, WindowScan
+from draftmark.sql.planning.plan import (
+    AggregateScan,
+    Concatenation,
+    PreviewScan,
+    Regroup,
+    Stage,
+    TableRows,
+    WindowScan,
+    collect_slot_indices,
+)
 
 
 def _drop_dependent_keys(keys: tuple[Expression, ...]) -> tuple[Expression, ...]:
@@ -116,7 +125,11 @@ def build_aggregate_stage(select: BoundSelect, rows: TableRows, is_subquery: boo
         planner.add_measure("count", None, TRUE)
     measure_types = tuple([slot.type for slot in planner.slots.values()])
     top_groups = None if select.has_windows else _choose_top_groups(stage, len(keys), planner)
-    return replace(stage, source=AggregateScan(rows, keys, key_cases, tuple(planner.slots), measure_types, top_groups))
+    is_cut = stage.limit is not None or stage.offset > 0
+    expressions = (stage.condition, *(key.expression for key in stage.sort_keys if is_cut))
+    is_selected = is_subquery or max(collect_slot_indices(expressions), default=-1) >= len(keys)
+    scan = AggregateScan(rows, keys, key_cases, tuple(planner.slots), measure_types, top_groups, is_selected)
+    return replace(stage, source=scan)
 
 
 def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:

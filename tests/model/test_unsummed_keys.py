@@ -1,0 +1,136 @@
+"""Keys that are too small for sums of their own: rare lanes on many hosts, and pairs of a lane and a carrier."""
+
+from functools import cache
+from unittest.mock import patch
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.model.model_set import ModelSet
+from draftmark.model.training import planner
+from tests.model.awkward_tables import format_hours
+from tests.model.local_table import LocalTable
+from tests.model.model_helpers import (
+    HOUR_US,
+    START_US,
+    draw_zipf,
+    encode_text,
+    infer_table,
+    list_groups,
+    list_misses,
+    train_model,
+)
+
+ROW_COUNT, MANY_HOST_COUNT, EXPRESS_CARRIER = 400_000, 33, 59
+
+
+def is_expensive(lane):
+    return (lane > 500) & (lane % 100 == 0)
+
+
+@cache
+def generate_table(lane_count):
+    """Expensive lanes cost 50 times the others, and the express carrier 20 times. Carrier 0 has no rare lane."""
+    random = np.random.default_rng(lane_count)
+    lanes = draw_zipf(random, lane_count, ROW_COUNT, 0.8)
+    carriers = np.where(lanes < 10, 0, 1 + (lanes + random.geometric(0.25, ROW_COUNT)) % (EXPRESS_CARRIER - 1))
+    carriers[(lanes % 50 == 1) & (random.random(ROW_COUNT) < 0.1)] = EXPRESS_CARRIER
+    factors = np.where(is_expensive(lanes), 50, 1) * np.where(carriers == EXPRESS_CARRIER, 20, 1)
+    costs = random.lognormal(4, 0.3, ROW_COUNT) * factors
+    columns = {
+        "ts": pa.array(START_US + np.sort(random.integers(0, 240 * HOUR_US, ROW_COUNT)), pa.timestamp("us")),
+        "lane": encode_text(lanes),
+        "carrier": encode_text(carriers),
+        "cost": costs,
+        "weight": random.lognormal(3, 1, ROW_COUNT),
+        "margin": pa.array(costs * random.normal(lanes % 3 - 1, 0.3), mask=random.random(ROW_COUNT) < lanes % 5 / 4),
+        "pieces": random.poisson(1 + lanes % 7),
+    }
+    return infer_table(columns, "lane", "carrier")
+
+
+@cache
+def train_table(lane_count, host_count):
+    schema, rows = generate_table(lane_count)
+    return LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, host_count)]))
+
+
+def find_misses(table, sql, widening=1.0):
+    """Return the keys and cells of all groups that miss, whether or not `sql` lists them, and the cell count."""
+    return list_misses(table.model_set, table.rows, table.plan_query(sql).aggregations[0], widening)
+
+
+def count_expensive_misses(table, sql):
+    return sum(is_expensive(int(key[0])) for key, *_ in find_misses(table, sql)[0])
+
+
+def test_many_hosts_keep_the_sums_of_the_smallest_lanes():
+    table = train_table(60_000, MANY_HOST_COUNT)
+    sql = "SELECT lane FROM events WHERE lane > '5' GROUP BY 1 HAVING SUM(cost) > {}"
+    listed_lanes = set(table.answer_from_models(sql.format(2000)).table["lane"].to_pylist())
+    assert listed_lanes >= set(table.answer_from_rows(sql.format(2200)).table["lane"].to_pylist())
+    assert count_expensive_misses(table, "SELECT lane, SUM(cost) FROM events GROUP BY 1") <= 10
+
+
+@pytest.mark.parametrize("clause", ["HAVING SUM(cost) > 2000", "ORDER BY AVG(cost) DESC LIMIT 5"])
+def test_only_hard_limits_exclude_a_lane_past_the_byte_limit_of_totals(clause):
+    with patch.object(planner, "_MIN_TOTALS_LIMIT_BYTES", 0):
+        table = train_table(70_000, 1)
+    assert not find_misses(table, f"SELECT lane FROM events GROUP BY 1 {clause}")[0]
+
+
+@pytest.mark.parametrize("host_count", [1, MANY_HOST_COUNT])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "carrier <> '0'",
+        "carrier <> '7'",
+        "carrier < '3'",
+        "carrier <> '0' AND weight > 20",
+        "carrier <> '0' AND cost > 900",
+    ],
+)
+def test_expensive_lanes_are_covered_under_a_filter_on_the_carrier(host_count, condition):
+    sql = f"SELECT lane, SUM(cost), AVG(cost) FROM events WHERE {condition} GROUP BY 1"
+    assert count_expensive_misses(train_table(6000, host_count), sql) <= 5  # Of up to 108 cells.
+
+
+def test_lane_with_only_selected_pairs_has_its_exact_total():
+    table = train_table(6000, 1)
+    sql = "SELECT lane, SUM(pieces) FROM events WHERE carrier <> '0' AND lane IN ('5900', '5800') GROUP BY 1"
+    aggregation = table.plan_query(sql).aggregations[0]
+    assert list_groups(table.estimate_groups(aggregation, 0.95)) == list_groups(table.scan_groups(aggregation))
+
+
+@pytest.mark.parametrize("operator", ["=", "<>"])
+def test_excess_of_an_expensive_carrier_is_not_spread_over_its_lanes(operator):
+    sql = f"SELECT lane, SUM(cost) FROM events WHERE carrier {operator} '{EXPRESS_CARRIER}' GROUP BY 1"
+    assert sum(int(key[0]) % 50 == 1 for key, *_ in find_misses(train_table(6000, 1), sql)[0]) <= 5  # Of 120 lanes.
+
+
+@pytest.mark.parametrize("host_count", [1, MANY_HOST_COUNT])
+def test_having_excludes_no_small_pair_on_an_imputed_total(host_count):
+    sql = "SELECT lane, carrier FROM events WHERE lane > '5' GROUP BY 1, 2 HAVING SUM(cost) > 2000"
+    misses, _ = find_misses(train_table(6000, host_count), sql)
+    assert not [key for key, _, value, (_, _, high) in misses if high < 2000 < value / 1.02]
+
+
+@pytest.mark.parametrize("state", ["settled", "streaming"])
+def test_hard_limits_of_imputed_pairs_hold(state):
+    schema, rows = generate_table(6000)
+    is_settled = state == "settled"
+    table = train_table(6000, MANY_HOST_COUNT) if is_settled else LocalTable.build_in_state(state, schema, rows)
+    for keys, condition in [
+        ("lane", "carrier <> '7'"),
+        ("lane", f"carrier < '2' AND {format_hours(20, 100)}"),
+        ("lane", "carrier < '2' AND margin < 0"),
+        ("carrier", "lane > '5'"),
+        ("lane, carrier", "lane LIKE '59%'"),
+        ("lane, date_trunc('month', ts)", "carrier < '2'"),
+        ("lane, pieces > 3", "carrier = '7'"),
+    ]:
+        measures = "SUM(cost), SUM(margin), AVG(margin), COUNT(margin), SUM(pieces)"
+        sql = f"SELECT {keys}, {measures} FROM events WHERE {condition} GROUP BY {keys}"
+        for aggregation in table.plan_query(sql).aggregations:
+            assert not list_misses(table.model_set, rows, aggregation, 1e12)[0], sql
