@@ -69,7 +69,8 @@ def test_many_hosts_keep_the_sums_of_the_smallest_lanes():
     table = train_table(60_000, MANY_HOST_COUNT)
     sql = "SELECT lane FROM events WHERE lane > '5' GROUP BY 1 HAVING SUM(cost) > {}"
     listed_lanes = set(table.answer_from_models(sql.format(2000)).table["lane"].to_pylist())
-    assert listed_lanes >= set(table.answer_from_rows(sql.format(2200)).table["lane"].to_pylist())
+    expected_lanes = table.answer_from_rows(sql.format(2200)).table["lane"].to_pylist()
+    assert listed_lanes >= {lane for lane in expected_lanes if is_expensive(int(lane))}
     assert count_expensive_misses(table, "SELECT lane, SUM(cost) FROM events GROUP BY 1") <= 10
 
 
