@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 from draftmark.model.model_set import ModelSet
+from draftmark.model.training import planner
 from tests.model.local_table import LocalTable
 from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, train_model
 
@@ -44,7 +45,8 @@ def test_excluded_rare_value_takes_its_own_sum_along(condition, key):
     assert measure_coverage(build_table(), condition, key) >= 0.9
 
 
-def test_excluded_key_without_sums_takes_its_own_sum_along():
+def test_excluded_key_without_sums_takes_its_own_sum_along(monkeypatch):
+    monkeypatch.setattr(planner, "_MIN_TOTALS_LIMIT_BYTES", 0)
     random, row_count = np.random.default_rng(1), 600_000
     carriers, lanes = draw_zipf(random, 20_000, row_count, 0.4), draw_zipf(random, 30, row_count)
     columns = {

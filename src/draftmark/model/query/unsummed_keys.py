@@ -19,7 +19,7 @@ from draftmark.query_budget import ByteScope, charge_bytes
 _MIN_SAMPLE_SIZE = 20  # With fewer sampled rows, a group's own sample does not test its mean.
 _ATTRIBUTION_SHARE = 0.6  # Of a remainder's excess. An interval then spans both none and all of it.
 _LIMIT_DEVIATION_COUNT = 1.9  # At the distance to the farther hard limit over this, an interval reaches both limits.
-_DELTA_BYTES = 400  # For each group, with the temporary arrays.
+_CELL_BYTES = 220  # Of the copies of one GROUP's sums and limits, with the temporary arrays.
 
 
 class _Margin:
@@ -100,7 +100,7 @@ def _bound_imputed_pairs(
     rows = np.empty((len(indices), size), np.intp)  # [part, group of the keys]
     rows[:, pair_groups] = indices
     with ByteScope():
-        charge_bytes(_DELTA_BYTES * rows.size * groups.shape[1], "the groups")
+        charge_bytes(_CELL_BYTES * rows.size * groups.shape[1], "the groups")
         earlier = {field: groups[field][rows] for field in ("sums", "lows", "highs")}
         add_pairs()
         sums, lows, highs = (groups[field][rows] - each for field, each in earlier.items())

@@ -148,10 +148,13 @@ def _plan_families(
     used_bytes += 8 * encoding.weight_count * sum(exact_counts) + _FAMILY_BYTES * len(all_keys)
     used_bytes += sum(KEY_BYTES * len(keys.row_counts) + count_bytes(keys.attributes) for keys in all_keys)
     deviation_bytes = 0
-    for _ in range(2):  # The first pass tells how many keys store their rounding deviations.
+    for _ in range(2):  # The first pass tells how many keys store their rounding deviations within the budget.
         tier_bytes = max(limits.budget_bytes - used_bytes - deviation_bytes, _MIN_TIER_SHARE * limits.budget_bytes)
         all_tiers, planned_counts = _plan_growing_tiers(structure, sizes, tier_bytes, limits)
-        deviation_bytes = 2 * encoding.weight_count * sum(map(count_reported_keys, all_tiers))
+        counts = [
+            count_reported_keys(tiers) - item.summed_key_count for tiers, item in zip(all_tiers, sizes, strict=True)
+        ]
+        deviation_bytes = 2 * encoding.weight_count * sum(counts)
     items = zip(all_keys, all_tiers, planned_counts, exact_counts, strict=True)
     return [create_family_plan(encoding, *item, sample) for item in items]
 
