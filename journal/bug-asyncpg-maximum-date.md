@@ -4,9 +4,12 @@
 
 **Symptom.** `valid_to < $1` was refused as out of range.
 
-**Cause.** asyncpg sends the limits of Python's dates and timestamps as binary infinities.
+**Cause.** asyncpg sends the limits of Python's dates and timestamps as binary infinities, which Draftmark does not have.
 
-**Fix.** Those stand for the limits again. So a stored 9999-12-31 equals the parameter, as the Python program means it;
-PostgreSQL's infinity would exceed it. The text `infinity` is still refused.
+**Failed attempt.** Reading them as the limits of the years 1 to 9999 gave wrong results, as the independent test of that
+fix showed. With a stored 9999-12-31, `DELETE ... WHERE x >= $1` removed the row and `x < $1` omitted it; PostgreSQL 15
+does neither. The server cannot tell `date.max` from a real infinity, so the attempt was reverted.
 
-**Test.** `test_asyncpg_binds_the_first_and_last_dates`.
+**Fix.** The parameter is refused, as in 0.3.0. The error names the cause and the remedy, `$1::text::date`.
+
+**Test.** `test_infinity_matches_no_first_or_last_date`.

@@ -10,3 +10,6 @@
 they got before.
 
 **Test.** `test_decimal_mark_does_not_apply_to_avro_decimals`.
+
+A later independent test on a real cluster consumed nullable decimals of three scales into `NUMERIC`, `DOUBLE
+PRECISION`, `BIGINT` and `TEXT` (mock broker): every value was right.

@@ -26,3 +26,6 @@ CSV 61 to 109 and 70 to 104, Parquet 11 to 16 and 11 to 19, NDJSON 284 to 327 an
 **Test.** `tests/loading/test_unchanged_values.py`; `test_inserted_objects_are_unchanged_or_refused` in
 `tests/client/test_client.py`; `test_avro_floats_and_bytes_are_read_as_in_parquet` and the test after it in
 `tests/client/test_consume.py`.
+
+A later independent test on a real cluster loaded Parquet strings `2,125` and `1.234,567` and the JSON number 1.789
+under `--decimal comma`, with typed markers under `--null -1`: every value was right.

@@ -11,3 +11,6 @@
 **Cost.** None measured.
 
 **Test.** `test_only_queries_are_repeated` in `tests/client/test_client.py`.
+
+A later independent test on a real cluster dropped the response to `DELETE` after a nested comment with `select` in it,
+and to `TRUNCATE` after a comment that a CR ends: neither was resent.

@@ -12,3 +12,6 @@ as `load` has, would have refused retries of the inserts of 0.3.0.
 **Cost.** One lookup for a large keyed insert. A retry sends its stored parts twice.
 
 **Test.** `test_conflict_in_a_later_part_stores_nothing` in `tests/client/test_client.py`.
+
+A later independent test on a real cluster reused a key for 5,000,000 rows that differed in the third part, through
+`insert` and `insert_batches`: both conflicted and stored nothing.

@@ -18,3 +18,6 @@ producers set old timestamps still goes unnoticed if the identifying record is u
 
 **Test.** `test_expiry_is_noticed_before_the_first_stored_record` and the two tests after it in
 `tests/client/test_consume.py`.
+
+A later independent test on a real cluster let records of an unread partition expire while the consumer was stopped
+(mock broker): the restart was refused, and a valid `--skip-to` beside a refused one had no effect.

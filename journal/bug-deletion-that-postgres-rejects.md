@@ -17,3 +17,7 @@ joins to its operator is refused in `DELETE`. `READ WRITE` after a query is erro
 
 A later independent test of the core ended a read-only mode inside a savepoint, and deleted a row. PostgreSQL refuses that with 25001,
 and now Draftmark does too: `test_read_only_mode_cannot_end_inside_a_savepoint`.
+
+The independent test of that fix compared 15 sequences with PostgreSQL 15. One ended the read-only mode: a savepoint
+that was dropped at the limit of 100 no longer counted, and now does
+(`test_read_only_mode_cannot_end_inside_a_savepoint_beyond_the_limit`).

@@ -13,3 +13,6 @@ table. `load` prints an inexact match, and two are refused.
 **Cost.** `--exclude-column id` does not match `_id`.
 
 **Test.** `test_excluded_name_leaves_a_similar_column` in `tests/loading/test_unchanged_values.py`.
+
+A later independent test on a real cluster excluded `__id` and `$ref` from Parquet and `id_` from CSV, and `id` and
+`ref` kept their values; 0.3.0 lost `id` in both.

@@ -10,3 +10,6 @@ checked.
 **Fix.** Each number is then read by its own mark. One with two readings is too short to lose digits.
 
 **Test.** `test_digits_are_checked_before_the_decimal_mark_is_known`.
+
+A later independent test on a real cluster inferred two ordinary files with grouped numbers and either decimal mark,
+with the same values as 0.3.0.

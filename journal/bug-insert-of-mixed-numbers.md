@@ -12,3 +12,6 @@ decimal mark of other columns. A `longdouble` becomes a float if that is exact. 
 each decimal is formatted once.
 
 **Test.** `test_inserted_objects_are_unchanged_or_refused`, `test_decimal_mark_of_strings_does_not_apply_to_decimals`.
+
+A later independent test on a real cluster compared 20 object columns of decimals, UUIDs and times with 0.3.0: none was
+newly refused, and only the scales in `TEXT` changed.

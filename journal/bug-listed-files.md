@@ -14,3 +14,6 @@ refuses a dangling link, and prints a repeated path and every ignored file.
 **Cost.** Two `stat` calls for each directory. A command's only file, named by its own path, is not checked for a log.
 
 **Test.** The last three tests of `tests/loading/test_paths.py`.
+
+A later independent test on a real cluster loaded a directory with a link into a Delta Lake table, and a `?` glob of a
+Hudi table: both were refused, and 0.3.0 stored both.

@@ -17,3 +17,6 @@ with an exponent failed an existing test, rightly: Excel's `1.23E+11` has lost d
 
 **Test.** The last tests of `tests/client/test_consume.py`, `tests/client/test_commands.py` and
 `tests/client/test_client.py`; `tests/loading/test_unchanged_values.py`.
+
+A later independent test on a real cluster loaded `2E+06` and `-3e5` as integers from a gzip file with an empty first
+member, beside an empty zstd file: both rows were stored, once after a rerun.

@@ -14,3 +14,6 @@ always applies. Skipped rows are counted and printed.
 **Cost.** Such an export needs the option.
 
 **Test.** `test_row_whose_only_values_are_directory_names_is_not_dropped` in `tests/loading/test_unchanged_values.py`.
+
+A later independent test on a real cluster loaded a one-column gzip CSV with CRLF and NDJSON with `{}` below two
+partition levels: it was refused without `--empty-rows`, and had all six rows with `keep`.

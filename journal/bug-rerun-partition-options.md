@@ -16,3 +16,6 @@ covers concurrent loads.
 
 **Test.** `test_rerun_with_other_partition_options_stores_nothing` in `tests/client/test_commands.py`, which also pins
 the keys of 0.3.0.
+
+A later independent test on a real cluster loaded Parquet below two partition levels with `--exclude-column`, then with
+each of the three other choices: all three were refused, and 2 rows stayed (0.3.0: 8).

@@ -11,3 +11,6 @@
 **Cost.** One more HEAD request for each object.
 
 **Test.** `test_replaced_object_and_delta_table_on_s3_are_refused` in `tests/client/test_commands.py`.
+
+A later independent test on a real cluster replaced an NDJSON object of the same size on MinIO while a glob copied it:
+the load was refused and stored nothing.

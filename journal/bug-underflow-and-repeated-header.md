@@ -13,3 +13,6 @@
 
 **Test.** `test_value_is_exact_or_refused` and `test_repeated_header_needs_the_option` in
 `tests/loading/test_unchanged_values.py`.
+
+A later independent test on a real cluster loaded `-2.5e-999` in JSON and concatenated gzip TSV files with byte order
+marks: both were refused, and `0e-400` and `5e-324` were stored.

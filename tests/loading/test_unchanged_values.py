@@ -250,6 +250,32 @@ def test_rows_above_a_wider_header_are_no_title(load_rows, tmp_path, old_text):
         read_file(tmp_path, text)
 
 
+@pytest.mark.parametrize("old_text", ["CHI,a\nNYC,b\n", "CHI,a\nNYC,b\n\n", "DAL,b\n", "DAL\nDAL\nCHI\n"])
+def test_narrower_rows_of_text_above_the_header_are_no_title(load_rows, tmp_path, old_text):
+    text = f"{old_text}lane,note,cost\n" + "DAL,a,2.5\n" * 3
+    with pytest.raises(DraftmarkError, match=r"line 1, .* is above the header"):
+        load_rows("(lane TEXT, cost FLOAT8, note TEXT)", text)
+    with pytest.raises(DraftmarkError, match=r"line 1, .* is above the header"):
+        read_file(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Cost\n",
+        "Note:\nprices in USD\n\n",
+        "Total rows:,1\n",
+        "Shipments\nFrom,2027-01-01\nTo,2027-01-31\n",
+        "Account,12345\nOwner,Bob\n\n",
+        "DAL\nExported 2027-01-14\n",
+    ],
+)
+def test_title_that_is_unlike_the_rows_needs_no_option(load_rows, title):
+    omissions = {f"the title above line {len(title.splitlines()) + 1}, {' '.join(title.split())!r}"}
+    rows = load_rows("(lane TEXT, cost FLOAT8, note TEXT)", f"{title}lane,cost,note\nDAL,2,a\n", omissions=omissions)
+    assert rows == [("DAL", 2, "a")]
+
+
 @pytest.mark.parametrize("header_line", [None, 2])
 def test_lines_above_the_header_are_reported(load_rows, header_line):
     text, omissions = "Costs, by lane\nlane,cost,note\nDAL,2,a\n", {"the title above line 2, 'Costs, by lane'"}

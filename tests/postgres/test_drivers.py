@@ -140,16 +140,20 @@ def test_other_forms_of_copy_are_refused(url, sql):
 
 
 @pytest.mark.parametrize("type_name", ["DATE", "TIMESTAMP", "TIMESTAMPTZ"])
-def test_asyncpg_binds_the_first_and_last_dates(cluster, type_name):
+def test_infinity_matches_no_first_or_last_date(cluster, type_name):
     limits = [date.min, date.max] if type_name == "DATE" else [datetime.min, datetime.max]
-    with draftmark.connect(cluster.gateways[0].http_url, token=cluster.token) as client:
-        client.query(f"CREATE TABLE driver_{type_name} (x {type_name})")
-        client.insert(f"driver_{type_name.lower()}", {"x": [limits[0], limits[0].replace(year=2027), limits[1]]})
-        client.query(f"SELECT COUNT(*) FROM driver_{type_name}")
+    table_name = f"driver_{type_name.lower()}"
 
-    async def count_rows():
+    async def delete_rows():
         async with asyncpg.create_pool(cluster.gateways[0].postgres_url, min_size=1, max_size=1) as pool:
-            sql = f"SELECT COUNT(*) FROM driver_{type_name} WHERE"
-            return [await pool.fetchval(f"{sql} {item}", *limits) for item in ("x > $1 AND x < $2", "x IN ($1, $2)")]
+            for limit in limits:  # asyncpg sends them as -infinity and infinity.
+                with pytest.raises(asyncpg.FeatureNotSupportedError, match="infinity"):
+                    await pool.execute(f"DELETE FROM {table_name} WHERE x = $1", limit)
+            sql = f"SELECT COUNT(*) FROM {table_name} WHERE x IN ($1::text::{type_name}, $2::text::{type_name})"
+            return await pool.fetchval(sql, *map(str, limits))
 
-    assert asyncio.run(count_rows()) == [1, 2]
+    with draftmark.connect(cluster.gateways[0].http_url, token=cluster.token) as client:
+        client.query(f"CREATE TABLE {table_name} (x {type_name})")
+        client.insert(table_name, {"x": [limits[0], limits[0].replace(year=2027), limits[1]]})
+        client.query(f"SELECT COUNT(*) FROM {table_name}")
+    assert asyncio.run(delete_rows()) == 2

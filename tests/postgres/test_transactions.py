@@ -122,6 +122,15 @@ def test_read_only_mode_cannot_end_inside_a_savepoint(connection, requests):
     assert len(requests) == 1
 
 
+def test_read_only_mode_cannot_end_inside_a_savepoint_beyond_the_limit(connection, requests):
+    connection.execute("BEGIN READ ONLY; SAVEPOINT s")
+    for sql in ["SAVEPOINT t"] * 100 + ["RELEASE t"] * 100:
+        connection.execute(sql)
+    with pytest.raises(errors.ActiveSqlTransaction):
+        connection.execute("SET TRANSACTION READ WRITE; TRUNCATE t; COMMIT")
+    assert requests == []
+
+
 def test_user_with_a_name_that_postgres_reserves_can_be_dropped(connection, requests):
     connection.execute('DROP USER "none"')
     assert len(requests) == 1

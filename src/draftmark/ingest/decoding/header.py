@@ -6,6 +6,7 @@ import re
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ SAMPLE_BYTES = 256 << 10
 _SAMPLE_RECORD_COUNT = 50
 _NUMBER_PATTERN = re.compile(r"[-+]?\d*[.,]\d+|(?!(19|20)\d\d$)-?\d+")  # A year can be a name or a title.
 _NO_TITLE_PATTERN = re.compile(r'"?sep=.?"?|[\s,;|"]*')
+_LABEL_PATTERN = re.compile(r":( |$)")
 _HEADER_ADVICE = describe_option("header-line", "NUMBER")
 
 
@@ -41,6 +43,10 @@ class _Record(NamedTuple):
     @property
     def filled_count(self) -> int:
         return len(self.fields) - self.fields.count("")
+
+    @property
+    def is_labelled(self) -> bool:
+        return bool(_LABEL_PATTERN.search(self.fields[0]))
 
 
 def find_header(sample: bytes, schema: TableSchema | None, notation: Notation) -> Header:
@@ -156,6 +162,33 @@ def _is_list_of_names(text: str, column_names: set[str]) -> bool:
     return 2 * sum(name in column_names for name in names) > len(names)
 
 
+def _classify_fields(record: _Record) -> tuple[str, ...]:
+    return tuple(
+        field and ("time" if match_timestamp(field) else "number" if _NUMBER_PATTERN.fullmatch(field) else "text")
+        for field in record.fields[:MAX_INPUT_COLUMNS]
+    )
+
+
+def _fits_columns(kinds: tuple[str, ...], row_kinds: tuple[str, ...]) -> bool:
+    """Return whether `kinds` is a subsequence of `row_kinds`. An empty field fits any other."""
+    remaining = iter(row_kinds)
+    return all(any(not kind or other in (kind, "") for other in remaining) for kind in kinds)
+
+
+def _are_leading_columns(records: list[_Record], rows: list[_Record]) -> bool:
+    """Return whether `records` are like the first columns of `rows`, as if the other columns were added later."""
+    kinds = set(map(_classify_fields, records))
+    if len(kinds) != 1 or sum(record.filled_count for record in records) < 2:
+        return False
+    (record_kinds,) = kinds
+    first_values = {row.fields[0] for row in rows}
+    has_known_values = 2 * sum(record.fields[0] in first_values for record in records) > len(records)
+    is_table = len(records) > 1 and records[0].filled_count > 1
+    return (has_known_values or is_table) and any(
+        _fits_columns(record_kinds, _classify_fields(row)[: len(record_kinds)]) for row in rows
+    )
+
+
 def _check_titles(lines: list[str], records: list[_Record], header_index: int, schema: TableSchema | None) -> None:
     """Refuse a record above the header that may be data or another header, as in concatenated files."""
     header, is_header_known = records[header_index], schema is not None
@@ -163,20 +196,28 @@ def _check_titles(lines: list[str], records: list[_Record], header_index: int, s
         map(normalize_name, [*header.fields, *(item.name for item in (schema.columns if schema else ()))])
     )
     is_header_evident = is_header_known or _has_name_above_numbers(header, records[header_index + 1 :])
+    rows = [record for record in records[header_index + 1 :] if record.filled_count]
+    filled_records = [record for record in records[:header_index] if record.filled_count]
+    row_kinds = set(map(_classify_fields, rows)) if filled_records else set()
+    has_rows_above = _are_leading_columns(filled_records, rows)
     for index, record in enumerate(records[:header_index]):
         text = "".join(lines[record.start : record.stop]).strip()
         if not record.filled_count or re.fullmatch('"?sep=.?"?', text):
             continue
         is_narrower = len(record.fields) < len(header.fields)
+        may_be_rows = not record.is_labelled and (
+            has_rows_above or (record is not filled_records[-1] and _is_list_of_names(text, column_names))
+        )
+        has_row_values = (
+            not record.is_labelled
+            and any(map(_is_data_value, record.fields))
+            and (not rows or any(map(partial(_fits_columns, _classify_fields(record)), row_kinds)))
+        )
         if text.startswith("# ") or (text.startswith("#") and is_narrower):
             is_title = True
-        elif (
-            record.filled_count >= header.filled_count
-            or _is_data_value(record.fields[0])
-            or _is_list_of_names(text, column_names)
-        ):
+        elif record.filled_count >= header.filled_count or _is_data_value(record.fields[0]) or may_be_rows:
             is_title = False
-        elif is_header_known and is_narrower and not any(map(_is_data_value, record.fields)):
+        elif is_header_known and is_narrower and not has_row_values:
             is_title = True
         elif all(below.filled_count for below in records[index:header_index]):
             is_title = record.filled_count == 1 and is_header_evident

@@ -4,7 +4,7 @@ import re
 import struct
 import uuid
 from collections.abc import Iterable, Sequence
-from datetime import date, datetime, timedelta
+from datetime import timedelta
 from decimal import Decimal
 
 from draftmark.errors import DraftmarkError
@@ -21,9 +21,10 @@ _INTEGER = re.compile(r"[-+]?[0-9]+")
 _NUMBER = re.compile(r"[-+]?([0-9]++\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,4})?")
 _NON_FINITE = re.compile(r"nan|[-+]?inf(inity)?", re.IGNORECASE)
 _NON_FINITE_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
-# asyncpg sends Python's last and first dates and timestamps as the binary values of infinity and -infinity.
-_INFINITE_DATES = {2**31 - 1: date.max, -(2**31): date.min}
-_INFINITE_TIMESTAMPS = {2**63 - 1: datetime.max, -(2**63): datetime.min}
+_BINARY_INFINITIES: dict[int, tuple[bytes, bytes]] = {
+    oid: (struct.pack(code, 2 ** (bit_count - 1) - 1), struct.pack(code, -(2 ** (bit_count - 1))))
+    for oid, code, bit_count in ((Oid.DATE, ">i", 32), (Oid.TIMESTAMP, ">q", 64), (Oid.TIMESTAMPTZ, ">q", 64))
+}
 _MAX_NUMERIC_WEIGHT = 100  # In base 10,000: beyond the range of DOUBLE PRECISION.
 _NUMBER_OIDS = (Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC, Oid.FLOAT4, Oid.FLOAT8)
 _CAST_OIDS = (Oid.DATE, Oid.TIME, Oid.TIMESTAMP, Oid.TIMESTAMPTZ, Oid.INTERVAL)
@@ -71,6 +72,12 @@ def _format_parameter(data: bytes | None, oid: int, is_binary: bool) -> str:
         return f"ARRAY[{', '.join(literals)}]"
     if oid not in TYPES and oid not in UNSPECIFIED_OIDS:
         raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f"parameters of the type with OID {oid} are not supported")
+    if is_binary and data in _BINARY_INFINITIES.get(oid, ()):
+        message = (
+            f"a {TYPES[oid].sql_name} parameter cannot be infinity or -infinity; asyncpg sends Python's max and min "
+            f"values as those, so pass them as strings to $N::text::{Oid(oid).name.lower()}"
+        )
+        raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, message)
     try:
         text = _convert_binary_to_text(data, oid) if is_binary else decode_text(data)
     except (struct.error, ValueError, OverflowError):
@@ -113,12 +120,9 @@ def _convert_binary_to_text(data: bytes, oid: int) -> str:
         case Oid.BOOL:
             return str(struct.unpack("?", data)[0])
         case Oid.DATE:
-            (days,) = struct.unpack(">i", data)
-            return str(_INFINITE_DATES.get(days) or POSTGRES_EPOCH.date() + timedelta(days=days))
+            return str(POSTGRES_EPOCH.date() + timedelta(days=struct.unpack(">i", data)[0]))
         case Oid.TIME | Oid.TIMESTAMP | Oid.TIMESTAMPTZ:
-            (microseconds,) = struct.unpack(">q", data)
-            limit = None if oid == Oid.TIME else _INFINITE_TIMESTAMPS.get(microseconds)
-            value = limit or POSTGRES_EPOCH + timedelta(microseconds=microseconds)
+            value = POSTGRES_EPOCH + timedelta(microseconds=struct.unpack(">q", data)[0])
             return str(value.time()) if oid == Oid.TIME else f"{value}{'+00' if oid == Oid.TIMESTAMPTZ else ''}"
         case Oid.INTERVAL:
             microseconds, days, months = struct.unpack(">qii", data)

@@ -21,6 +21,7 @@ class Transaction:
         self._settings.end_transaction()
         self._initial_snapshot = self._settings.take_snapshot()
         self._savepoints: list[tuple[str, SettingsSnapshot]] = []
+        self._has_dropped_savepoint = False
 
     def record_error(self) -> None:
         self.is_failed = self.is_in_block
@@ -55,6 +56,7 @@ class Transaction:
         """Return the notices for the client."""
         if command.tag == "SAVEPOINT":
             self._savepoints.append((command.name, self._settings.take_snapshot()))
+            self._has_dropped_savepoint |= len(self._savepoints) > MAX_SAVEPOINT_COUNT
             del self._savepoints[:-MAX_SAVEPOINT_COUNT]
             self._settings.has_savepoint = True
             return []
@@ -64,7 +66,7 @@ class Transaction:
             raise PostgresError(SqlState.UNDEFINED_OBJECT, message)
         if command.tag == "RELEASE":
             del self._savepoints[indices[-1] :]
-            self._settings.has_savepoint = bool(self._savepoints)
+            self._settings.has_savepoint = bool(self._savepoints) or self._has_dropped_savepoint
             return []
         del self._savepoints[indices[-1] + 1 :]
         return self.roll_back(self._savepoints[-1][1])
