@@ -14,3 +14,5 @@ gateway answered the first of two such requests, and closed the connection.
 opens a connection for each.
 
 **Test.** `test_response_to_an_upgrade_offer_ends_the_connection` in `tests/gateway/test_http_limits.py`.
+
+aiohttp 3.14.0 closes the connection without any response if an upload offers `websocket`. The lowest supported version is now 3.14.5.
