@@ -12,3 +12,7 @@ already dropped links. Resolving every link was rejected: a content store gives 
 0.3.0 loaded through such a link is refused until `--exclude-column` names the target's columns.
 
 **Test.** `test_path_through_a_link_has_the_partition_values_of_its_target`.
+
+The independent test of this fix found that one command dropped a link `day=3` to the directory `day=2`, which 0.3.0 and
+a separate command stored. Such a link may be a partition or an alias, as `day=latest` is, so a command with both paths
+is now refused: `test_directory_links_with_other_partition_values_are_refused`.

@@ -1,7 +1,10 @@
 """`draftmark load --local`."""
 
 import os
+import subprocess
+import sys
 import uuid
+from contextlib import ExitStack
 from itertools import pairwise
 from types import SimpleNamespace
 
@@ -11,6 +14,8 @@ from click.testing import CliRunner
 from draftmark.cli import load
 from draftmark.cli.main import main
 from draftmark.client import connect
+from draftmark.cluster import start_cluster, stop_cluster
+from draftmark.cluster.processes import allocate_ports
 from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
 from draftmark.coordinator.topology import Topology
@@ -43,6 +48,29 @@ def test_local_load_creates_an_arrival_table_and_stores_each_file_once(cluster, 
         monkeypatch.setattr(load, "_find_table", lambda *_: None)  # Another server creates the table meanwhile.
         assert "Loaded 1 rows" in load_text("lane,x\nc,4\n", "--local", "--create", name)
         assert client.query(f"SELECT COUNT(*) FROM {name}", timeout_ms=60_000).rows[0][0] == 3
+
+
+def test_local_load_through_a_gateway_of_another_host_creates_no_table(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "nice", lambda _: 0)
+    directory = tmp_path / "cluster"
+    with ExitStack() as stack:
+        stack.callback(stop_cluster, directory)
+        cluster = start_cluster(directory, node_count=1, gateway_count=1)
+        http_port, postgres_port = allocate_ports(2)
+        command = [sys.executable, "-m", "draftmark", "gateway", "--count=1", "--host-id=other"]
+        command += [f"--coordinator={cluster.coordinators[0].endpoint}", f"--cache-directory={tmp_path / 'cache'}"]
+        command += [f"--token-file={directory / 'token'}", f"--secret-file={directory / 'secret'}"]
+        command += [f"--http-port={http_port}", f"--postgres-port={postgres_port}"]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        url = f"http://127.0.0.1:{http_port}"
+        client = stack.enter_context(connect(url, cluster.token, query_retry_s=120))
+        client._transport._has_reached_gateway = True  # Retry until the gateway listens.
+        client.query("SELECT 1")
+        arguments = ["load", "--url", url, "--local", "--create", "t", "-"]
+        result = CliRunner().invoke(main, arguments, "x\n1\n", {"DRAFTMARK_TOKEN": cluster.token})
+        assert result.exit_code == 1 and "--host-id, other," in result.output
+        with pytest.raises(DraftmarkError, match="does not exist"):
+            client.get_table("t")
 
 
 def test_local_load_needs_the_gateway_and_a_shard_on_its_server():

@@ -111,6 +111,20 @@ def test_link_repeats_no_file_and_needs_its_target(capsys):
         list_files("data")
 
 
+@pytest.mark.parametrize("target_name", ["data/day=2", "store"])
+def test_directory_links_with_other_partition_values_are_refused(target_name):
+    write_file(f"{target_name}/a.csv")
+    Path("data").mkdir(exist_ok=True)
+    for link in (Path("data/day=2"), Path("data/day=3")):
+        if not link.exists():
+            link.symlink_to(f"../{target_name}")
+    with pytest.raises(DraftmarkError, match=r"day=3/a\.csv is data/day=2/a\.csv .* other partition values"):
+        open_files(["data"], Notation(), True, ExitStack())
+    assert len(open_files(["data"], Notation(), False, ExitStack())) == 1
+    assert len(open_files(["data"], Notation(excluded_names=frozenset(["day"])), True, ExitStack())) == 1
+    assert list(open_files(["data/day=3"], Notation(), True, ExitStack())) == ["data/day=3/a.csv"]
+
+
 @pytest.mark.parametrize("temporary_name", ["out/_temporary", "out/_temporary/0/a.csv"])
 def test_glob_that_the_shell_expanded_skips_uncommitted_and_empty_files(capsys, temporary_name):
     temporary_path = write_file("out/_temporary/0/a.csv")

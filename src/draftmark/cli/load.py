@@ -125,6 +125,8 @@ def load(
         validated_files = validate_files(files, partial(loader.validate_file, progress=progress))
         if not schema.table_id:
             refuse_respelled_files(validated_files)
+            if local:
+                client.check_local_load()
             try:
                 schema = _create_table(client, schema)
             except DraftmarkError as error:

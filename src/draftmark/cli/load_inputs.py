@@ -117,7 +117,7 @@ def open_files(
     if len(paths) > 1:  # The shell may have expanded a glob.
         refuse_table_formats(paths.values())
     files = {}
-    for name, path in _drop_links(paths).items():
+    for name, path in _drop_links(paths, has_partitions, notation.excluded_names).items():
         with name_file_in_errors(name):
             if not path.is_file():
                 raise DraftmarkError(ErrorCode.INVALID_REQUEST, "not a regular file; pass - to read standard input")
@@ -130,8 +130,11 @@ def open_files(
     return files
 
 
-def _drop_links(paths: dict[str, Path]) -> dict[str, Path]:
-    """Drop further paths of a file, except links to it that add partition values, as a content store makes them."""
+def _drop_links(paths: dict[str, Path], has_partitions: bool, excluded_names: Collection[str]) -> dict[str, Path]:
+    """Drop further paths of a file, except links to it that add partition values, as a content store makes them.
+
+    A link to a directory that adds values is refused: day=3 may be another partition, and day=latest only an alias.
+    """
     partitions = {name: set(parse_partitions(path).items()) for name, path in paths.items()}
     entries = {name: path.parent.resolve() / path.name for name, path in paths.items()}
     kept_names: dict[str, list[str]] = {}  # By real path.
@@ -144,6 +147,15 @@ def _drop_links(paths: dict[str, Path]) -> dict[str, Path]:
         others = kept_names.setdefault(os.path.realpath(paths[name]), [])
         for other in others:
             if entries[name] == entries[other] or partitions[name] <= partitions[other]:
+                if has_partitions and any(
+                    not any(are_names_alike(column_name, each) for each in excluded_names)
+                    for column_name, _ in partitions[name] - partitions[other]
+                ):
+                    raise DraftmarkError(
+                        ErrorCode.INVALID_REQUEST,
+                        f"{name} is {other} through a link to a directory, but has other partition values; leave "
+                        "one path out, or load them in separate commands to store the rows with both values",
+                    )
                 print_notice(f"{name}: skipped, because it is the same file as {other}")
                 del kept_paths[name]
                 break

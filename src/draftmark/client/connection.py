@@ -288,6 +288,12 @@ class Client:
             method, path, body, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._insert_retry_s
         )
 
+    def check_local_load(self) -> None:
+        """Raise if the gateway would refuse the inserts of a local load into any table."""
+        self._transport.send_request(
+            "GET", "/v1/local-load", response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._insert_retry_s
+        )
+
     def get_status(self) -> dict[str, Any]:
         return msgspec.json.decode(self._get_resource("/v1/status"))
 

@@ -125,6 +125,10 @@ class Gateway(Protocol):
         """
         ...
 
+    def require_local_shard(self) -> None:
+        """Raise unless a node of this gateway's host holds a writable shard."""
+        ...
+
     async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
         """Return the keys under which a batch was stored or begun."""
         ...

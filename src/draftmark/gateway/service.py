@@ -285,6 +285,9 @@ class GatewayService:
         limit = BUSY_BACKLOG_LIMIT if self._view_cache.has_busy_gateway else BACKLOG_LIMIT
         return self._view_cache.latest_view.measure_backlog(schema, limit.min_age_us) > limit.max_bytes
 
+    def require_local_shard(self) -> None:
+        self._writer.require_local_shard()
+
     async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
         return await self._writer.find_used_keys(schema, idempotency_keys)
 

@@ -140,6 +140,9 @@ class BatchWriter:
             if time.monotonic() > deadline_s:
                 raise DraftmarkError(ErrorCode.OVERLOADED, "the cluster has no spare capacity for a local load")
             await asyncio.sleep(_CAPACITY_POLL_S)
+        self.require_local_shard()
+
+    def require_local_shard(self) -> None:
         self._shards.require_local_shard()
 
     async def write_batch(

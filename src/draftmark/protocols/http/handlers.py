@@ -152,6 +152,12 @@ class Handlers:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
         return schema
 
+    async def check_local_load(self, request: web.Request) -> web.Response:
+        require_role(request[USER_KEY], "reader")
+        _require_local_peer(request)
+        self._gateway.require_local_shard()
+        return create_json_response({})
+
     async def get_status(self, request: web.Request) -> web.Response:
         require_role(request[USER_KEY], "reader")
         return create_json_response(await self._gateway.get_status())

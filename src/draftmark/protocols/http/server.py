@@ -62,6 +62,7 @@ class HttpServer:
                 web.post(_TABLE_PATH + "/streams/{name}", self._handlers.exchange_position),
                 web.get("/v1/tables", self._handlers.list_tables),
                 web.get(_TABLE_PATH, self._handlers.get_table),
+                web.get("/v1/local-load", self._handlers.check_local_load),
                 web.get("/v1/status", self._handlers.get_status),
                 web.get("/metrics", self._handlers.get_metrics),
                 web.get("/ready", self._handlers.get_readiness),
