@@ -491,7 +491,7 @@ def cause_key_interaction(table):
     return [format_query("value", f"x = '{x}' AND y = '{y}'", key="account") for x, y in np.ndindex(2, 2)]
 
 
-@register_scenario()
+@register_scenario("key_bin")
 def cause_extreme_odds(table):
     table.y = table.x
     return table.format_queries("x > {0} AND y < {0} + 0.012", None)

@@ -15,7 +15,7 @@ from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.residuals import estimate_squared_error, measure_excess
 from draftmark.model.cells.row_masks import ROW_PADDING, count_rows, list_rows, mark_rows, read_bin
 from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, PROFILE, SQUARE, SUM, VALID
-from draftmark.model.format.packed_mixture import PackedMixture
+from draftmark.model.format.packed_mixture import PackedColumn, PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_kernel
 
 EXCESS_DEVIATION_COUNT = 3  # Of the noise in the sum of a bin.
@@ -113,6 +113,27 @@ def _sum_fine_excesses(
 
 
 @compile_kernel
+def _estimate_failing_variance(measure: PackedColumn, bins: np.ndarray) -> float:
+    """Return the variance that the failing rows of the cut `bins` add to their sum by having larger values.
+
+    Their squares are to their squared mean as the column's are to its squared mean magnitude.
+    """
+    fine_bins, variance = measure.bins, 0.0
+    ratio = fine_bins.squares.sum() * fine_bins.counts.sum() / (np.abs(fine_bins.sums).sum() ** 2 + TINY)
+    for position in range(len(bins) - 1):
+        item, share = bins[position], np.float64(bins[position].passing_means[COUNT])
+        if 0 < share < 1:
+            failing_mean, passing_mean = (
+                (item.means[SUM] - item.passing_means[SUM]) / (1 - share),
+                item.passing_means[SUM] / share,
+            )
+            variance += (
+                item.row_count * (1 - share) * share**2 * ratio * max(abs(failing_mean) - abs(passing_mean), 0) ** 2
+            )
+    return variance
+
+
+@compile_kernel
 def measure_time_errors(
     model: PackedMixture,
     filters: Filters,
@@ -156,10 +177,13 @@ def measure_time_errors(
                     own[_SUM_RESIDUAL] += residual
                     own[_OBSERVED] += residual**2
                     own[_EXPECTED] += share * (1 - share) * value**2
+    failing_variance = _estimate_failing_variance(measure, bins) if has_measure else 0.0
     for group, (size, count_residual, edge, sum_residual, observed, expected) in enumerate(sums):
         if edge:
             noise = min(edge, (WORST_CASE_DEVIATION * edge) ** 2)
             errors[0, group] = (noise + count_residual**2) / size**2
             square = estimate_squared_error(np.sqrt(max(sum_residual**2 - observed, 0)), expected + TINY)
+            time_share = size / (model.sample_rate * passing[COUNT])
+            square += failing_variance * model.sample_rate**2 * time_share * max(1 - time_share, 0)
             errors[1, group] = square / (size * passing[VALID] / passing[COUNT]) ** 2
     return errors

@@ -33,6 +33,7 @@ FILTER_BIN = np.dtype(
         # The mean of the passing values. Unless the filter is on the measure, it is less that of all the filter's bins.
         ("offset", "f4"),
         ("drift", "f4"),  # The standard deviation of the passing share s over time, divided by s * (1 - s).
+        ("share_error", "f4"),  # 0 until `measure_share_errors` writes it.
     ]
 )
 
@@ -406,7 +407,7 @@ def _write_filter_bins(
         while top_bin < starts[-1] - 1 and edges[top_bin] < edges[index + 1]:
             excess = sums[top_bin, 1, COUNT] - share * sums[top_bin, 0, COUNT]
             variance, top_bin = variance + (excess * drifts[top_bin - starts[-2]]) ** 2, top_bin + 1
-        item.edge, item.row_count, item.passing_means[COUNT] = edge, count, share
+        item.edge, item.row_count, item.passing_means[COUNT], item.share_error = edge, count, share, 0
         item.offset = passing[SUM] / (passing[VALID] + TINY) - total / valid_count
         item.drift = np.sqrt(variance) / (DRIFT_SCALE * count * share * (1 - share)) if variance else 0.0
     run_length, next_share = 0, np.float32(-1)

@@ -1,5 +1,7 @@
 """Reads a key's exact sums under a query's filters."""
 
+from typing import Any
+
 import numpy as np
 
 from draftmark.model.cells.cut_bins import EXCESS_DEVIATION_COUNT
@@ -15,7 +17,7 @@ from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.key_grids import find_span
 from draftmark.model.cells.request import Request
 from draftmark.model.format.model import ARRIVALS, COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch, prefetch_range
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel, prefetch, prefetch_range
 from draftmark.model.simd.reductions import add_float16_rows
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
@@ -26,6 +28,7 @@ CERTAIN, CUT, EDGE = 1, 2, 3
 _NEIGHBOR_WEIGHT = 0.2
 _TABLE_CORRECTION_ERROR = 0.7  # A key has between none and twice the table's change of the mean within a bin.
 _MAX_PREFETCHED_RUN_COUNT = 4
+_SHARE_ERROR, _BINOMIAL_ERROR = 0.35, 0.55  # Times `key_bin`, the worst case at 0.95 and one standard deviation.
 
 # One filter's sums over a key's profile, which covers all time.
 OVERALL = np.dtype(
@@ -313,7 +316,7 @@ def _divide_bin(
 
     The sums have the key's finest counts and the table's means.
     """
-    grid = np.int64(HISTOGRAM if tier.bucket_counts[HISTOGRAM] else PROFILE)
+    grid = _get_finest_grid(tier)
     bins, start = _get_bins(request, tier, grid, index)
     position = find_position(bins.edge, np.int64(0), len(bins), np.int64(low))
     for moment in range(SQUARE):
@@ -329,6 +332,8 @@ def _divide_bin(
             if not request.filters.is_category[index - 1]:
                 tilt, roughness = _fit_density(request, tier, grid, key, bins, start, position)
                 uneven_count = count * np.sqrt(share * (1 - share) * roughness)
+                noise = _BINOMIAL_ERROR * np.sqrt(count * share * (1 - share))
+                uneven_count = max(uneven_count, _SHARE_ERROR * count * item.share_error, noise)
                 if request.filters.is_discrete[index - 1]:  # One value may have all the key's excess rows.
                     uneven_count = max(
                         uneven_count, _count_excess_rows(request, tier, grid, key, bins, start, position) / 2
@@ -372,6 +377,66 @@ def _add_bin_excess(
     ratio = own_count / max(other_count, 1)
     overall.excess += abs(own_excess - ratio * other_excess)
     overall.excess_rows += own_count * (1 + ratio)
+
+
+@compile_kernel
+def measure_share_errors(request: Request) -> None:
+    """Write the `share_error` of the filters' cut bins: how far some keys distort the table's share for the others.
+
+    The keys with finer bins show that exactly. The excess rows of any key may all be on the smaller side.
+    """
+    filters = request.filters
+    for index in range(1, len(filters.columns)):
+        if not filters.is_category[index - 1]:
+            excess_count, starts = _count_family_excess(request, index), filters.level_starts[index - 1]
+            for level in range(len(starts) - 1):
+                bins = filters.bins[index - 1][starts[level] : starts[level + 1]]
+                for position in range(len(bins) - 1):
+                    item, share = bins[position], bins[position].passing_means[COUNT]
+                    if 0 < share < 1:
+                        error = _measure_remainder(request, index, level, item, bins[position + 1].edge)
+                        item.share_error = min(max(error, excess_count / item.row_count), share, 1 - share)
+
+
+@compile_inline
+def _get_finest_grid(tier: Record) -> Any:
+    return np.int64(HISTOGRAM if tier.bucket_counts[HISTOGRAM] else PROFILE)
+
+
+@compile_inline
+def _measure_remainder(request: Request, index: int, level: int, item: Record, high: int) -> float:
+    """Return how far the share of the keys without bins finer than `level` is from that of the FILTER_BIN `item`.
+
+    `high` is the fine bin at which it ends.
+    """
+    remainder, residual, tiers = np.float64(item.row_count), 0.0, request.marginals.tiers
+    for tier_index in range(len(tiers)):
+        tier, grid = tiers[tier_index], _get_finest_grid(tiers[tier_index])
+        if tier.bucket_counts[PROFILE] and tier.bin_levels[grid] > level:
+            bins, start = _get_bins(request, tier, grid, index)
+            position = find_position(bins.edge, np.int64(0), len(bins), np.int64(item.edge))
+            while bins[position].edge < high:
+                for key in range(tier.first_key, tier.first_key + tier.key_count):
+                    count = read_profile(request.marginals, tier, grid, key, 0, start + position)
+                    remainder -= count
+                    residual += count * (bins[position].passing_means[COUNT] - item.passing_means[COUNT])
+                position += 1
+    return abs(residual) / max(remainder, 1)
+
+
+@compile_inline
+def _count_family_excess(request: Request, index: int) -> float:
+    """Return the sum of `_count_excess_rows` over all keys and the bins that filter `index` - 1 cuts."""
+    excess_count, tiers = 0.0, request.marginals.tiers
+    for tier_index in range(len(tiers)):
+        tier, grid = tiers[tier_index], _get_finest_grid(tiers[tier_index])
+        if tier.bucket_counts[PROFILE]:
+            bins, start = _get_bins(request, tier, grid, index)
+            for position in range(len(bins) - 1):
+                if 0 < bins[position].passing_means[COUNT] < 1:
+                    for key in range(tier.first_key, tier.first_key + tier.key_count):
+                        excess_count += max(_count_excess_rows(request, tier, grid, key, bins, start, position), 0)
+    return excess_count
 
 
 @compile_inline

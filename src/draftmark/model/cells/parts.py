@@ -11,6 +11,7 @@ from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, Cond
 from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
 from draftmark.model.cells.interaction_drift import measure_interaction_drift
+from draftmark.model.cells.marginals import measure_share_errors
 from draftmark.model.cells.request import Request, SharedErrors
 from draftmark.model.cells.sampled_patterns import count_sampled_subsets
 from draftmark.model.cells.scaling import scale_keys
@@ -152,6 +153,7 @@ def add_cells(
     request.marginals, request.component_weights = family.marginals, family.component_weights
     request.exact_totals, request.time_groups, request.sampled_subsets = family.exact_totals, time_groups, subsets
     request.shared_errors.misplaced_sum, request.shared_errors.fine_bin_variance = misplaced_sum, fine_bin_variance
+    measure_share_errors(request)
     pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
     positions, deferred_counts, indices = _defer_keys(pass_counts, part.max_deferred_key_count)
     keys, cells = part.keys[: len(pass_counts)], np.zeros((len(positions), groups.shape[1]), GROUP)

@@ -1,0 +1,47 @@
+"""Intervals cover if one key or value fills a cut bin unlike the others."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from tests.model.local_table import LocalTable
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_misses
+from tests.model.test_concentrated_rows import ROW_COUNT, train_table
+
+
+def count_misses(columns, sql):
+    model_set, rows = train_table(columns, 1)
+    aggregation = LocalTable(model_set.schema, rows, model_set).plan_query(sql).aggregations[0]
+    misses, cell_count = list_misses(model_set, rows, aggregation)
+    return len(misses), cell_count
+
+
+@pytest.mark.parametrize("carrier, share", [(2, 0.02), (25, 0.2)], ids=["finer_bins", "coarse_bins"])
+def test_sentinel_of_one_carrier_is_not_spread_over_the_others(carrier, share):
+    random = np.random.default_rng(1)
+    lanes, carriers = draw_zipf(random, 2000, ROW_COUNT), draw_zipf(random, 60, ROW_COUNT)
+    is_sentinel = random.random(ROW_COUNT) < 0.001 + share * (carriers == carrier)
+    columns = {
+        "lane": encode_text(lanes),
+        "carrier": encode_text(carriers),
+        "dwell": np.where(is_sentinel, -1, random.gamma(2, 60, ROW_COUNT)).astype(np.int64),
+    }
+    columns |= {f"other_{index}": random.lognormal(4, 1, ROW_COUNT) for index in range(10)}
+    miss_count, cell_count = count_misses(columns, "SELECT carrier, COUNT(*) FROM events WHERE dwell >= 3 GROUP BY 1")
+    assert cell_count == 60 and miss_count <= 3
+
+
+def test_excluded_text_with_large_and_skewed_values_is_covered_by_hour():
+    random = np.random.default_rng(2)
+    lanes, carriers, cities = (draw_zipf(random, count, ROW_COUNT, 0.8) for count in (30, 10, 900))
+    columns = {
+        "ts": pa.array(START_US + random.integers(0, 48 * HOUR_US, ROW_COUNT), pa.timestamp("us")),
+        "lane": encode_text(lanes),
+        "carrier": encode_text(carriers),
+        "city": encode_text(cities),
+        "cost": np.where(cities % 100 == 77, 30, 1) * random.lognormal(4, 1.3, ROW_COUNT),
+    }
+    columns |= {f"other_{index}": random.random(ROW_COUNT) for index in range(6)}
+    sql = "SELECT date_trunc('hour', ts), SUM(cost) FROM events WHERE city <> '77' GROUP BY 1"
+    miss_count, cell_count = count_misses(columns, sql)
+    assert cell_count == 48 and miss_count <= 2
