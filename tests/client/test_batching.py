@@ -1,9 +1,10 @@
 """The cuts and keys of parts are part of the stored format."""
 
 import pyarrow as pa
+import pytest
 
 from draftmark.client.batching import MAX_PART_BYTES, cut_parts
-from draftmark.client.layouts import get_current_layout
+from draftmark.client.layouts import get_current_layout, list_retry_layouts
 from draftmark.column_types import ColumnType
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
@@ -32,6 +33,13 @@ def test_parts_are_small_enough_for_a_table_with_many_dropped_columns():
     columns = [Column(f"c{index}", ColumnType.BIGINT, is_dropped=index > 0) for index in range(68)]
     assert get_current_layout(TableSchema("events", tuple(columns))).is_wide
     assert not get_current_layout(TableSchema("events", tuple(columns[:67]))).is_wide
+
+
+@pytest.mark.xfail(strict=True, reason="with the dropped columns, a part of 0.3.0 exceeds the limit of a batch")
+def test_retry_can_repeat_the_cuts_of_version_0_3_beside_many_dropped_columns():
+    columns = [Column(f"c{index}", ColumnType.BIGINT, is_dropped=0 < index < 76) for index in range(77)]
+    layouts = list_retry_layouts(TableSchema("events", tuple(columns)))
+    assert any(not layout.is_wide and layout.schema.columns[-1].name == "c76" for layout in layouts)
 
 
 def test_part_of_a_wide_table_omits_its_columns_of_nulls():
