@@ -60,7 +60,7 @@ def simulate_segments(row_count, schema, start_us, end_us):
         segments.append(create_segment(last_row - _CHECKPOINT_ROW_COUNT, last_row))
         while merged := select_merge(segments, measure_segment, FULL_SEGMENT_BYTES):
             segments[-len(merged) :] = [create_segment(merged[0].first_tick, last_row)]
-        if run := select_compaction(segments, 0):
+        if run := select_compaction(segments, dropped_tick=-1):
             segments[run] = [create_segment(segments[run][0].first_tick, segments[run][-1].last_tick)]
     return segments
 

@@ -107,3 +107,13 @@ Independent tests of eb3d38c listed these bugs. Other journal files refer to the
 | 6.5 | [power-loss-skips-sqlite](bug-power-loss-skips-sqlite.md) |
 | 6.6 | [loosened-checks](bug-loosened-checks.md) |
 | 6.7 | [counts-on-many-nodes](bug-counts-on-many-nodes.md) |
+
+## Rerun of the original cases
+
+At 8802aa2, 149 of the 152 scripts passed unchanged. The other three:
+
+| Case | Why it did not finish | Result |
+|---|---|---|
+| 1.15, an outage of 26.5 hours | Ticks followed its clock steps too slowly. | It [passes](bug-permanent-batch-stored-twice.md) at 020b29c. |
+| 1.10, a coordinator from before `recover-shard` | Its setup recovers a shard that has a quorum, which 3.20 now refuses. | With two nodes killed first, the old coordinator is refused and all 12,000 rows remain. |
+| 3.13, retries after `recover-shard` | It waits for 200. Its report also allows a refusal. | All 30 batches had lost rows and got 409. No row was stored twice. |
