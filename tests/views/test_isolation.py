@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -263,6 +264,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
 
 def test_table_with_the_most_keys_is_coarsened_while_all_tables_exceed_the_model_budget(tmp_path, monkeypatch):
     monkeypatch.setattr(key_limit, "_MIN_TOTAL_KEY_LIMIT", 0)
+    monkeypatch.setattr(key_limit, "_DERIVED_BYTES_PER_KEY", 400)
 
     async def scenario(cluster):
         await admin.update_settings(cluster.context, {"model_budget_bytes": 4_000_000})  # For 10,000 keys.
@@ -279,6 +281,36 @@ def test_table_with_the_most_keys_is_coarsened_while_all_tables_exceed_the_model
         await wait_for_state(cluster, schemas[0], "ok")
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def create_keyed_table(key_count, window_count=1, max_bytes=1_000_000):
+    """Each window has 40 bytes for every key."""
+    sketch = sketch_keys(SimpleNamespace(dictionaries=[pa.array(np.arange(key_count))], first_combination=key_count))
+    rows, file = RowRange(Cut(0), Cut(1), key_count), FileReference("", 40 * key_count, ("node",))
+    return TableView((ModelRecord(rows, ModelKind.WINDOW, file, max_bytes, key_sketch=sketch),) * window_count)
+
+
+@pytest.mark.parametrize(
+    ("window_count", "max_bytes", "expected_ids"), [(1, 1_000_000, []), (9, 1_000_000, ["0"]), (9, 50_000_000, [])]
+)
+def test_keys_are_omitted_only_if_shrunk_windows_would_exceed_the_budget(window_count, max_bytes, expected_ids):
+    schema = TableSchema("events", (Column("a", ColumnType.BIGINT),), group_columns=("a",))
+    tables = {
+        str(index): create_keyed_table(key_count, window_count, max_bytes)
+        for index, key_count in enumerate((700_000, 450_000, 450_000))
+    }
+    changes = key_limit.plan_budget_coarsenings(dict.fromkeys(tables, schema), tables, 500_000_000, 8_000_000)
+    assert list(changes) == expected_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="omitted keys are assumed to grow with the rows")
+def test_table_whose_keys_have_stopped_growing_regains_its_columns_under_a_higher_budget():
+    schema = TableSchema("events", (Column("a", ColumnType.BIGINT),), group_columns=("a",))
+    schemas = {"0": schema}
+    (coarsening,) = key_limit.plan_budget_coarsenings(schemas, {"0": create_keyed_table(2**21)}, 1, 8_000_000).values()
+    model = ModelRecord(RowRange(Cut(0), Cut(1), 20_000_000), ModelKind.WINDOW, FileReference("", 1, ("node",)))
+    tables = {"0": TableView((model,), coarsening=coarsening)}
+    assert key_limit.plan_budget_coarsenings(schemas, tables, 32_000_000_000, 8_000_000) == {"0": None}
 
 
 def test_tables_regain_their_columns_one_at_a_time_and_only_with_room_for_their_growth():

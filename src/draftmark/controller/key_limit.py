@@ -18,7 +18,8 @@ from draftmark.schema import TableSchema
 
 MAX_DEFAULT_KEY_COUNT = 8_000_000
 _HOST_BYTES_PER_KEY = 1500
-_BUDGET_BYTES_PER_KEY = 400  # In a gateway: the key in each window, and the arrays that are derived from those.
+_DERIVED_BYTES_PER_KEY = 64  # In the arrays that a gateway derives from a table's windows.
+_MAX_BUDGET_BYTES_PER_KEY = 400  # Restoration assumes this size, so that the restored keys are not omitted again.
 _MIN_TOTAL_KEY_LIMIT = 1_000_000  # A smaller model budget only lowers the resolution.
 _RESTORED_SHARE = 0.8  # Of the total limit. The margin exceeds the error of the estimates.
 _TEXT_BYTES_PER_KEY = 128  # The default limit then allows 1 GB of text, half of what one Arrow array holds.
@@ -71,13 +72,15 @@ def plan_budget_coarsenings(
 
     Past the budget, the columns with the most values are omitted. `max_key_count` is the limit of one table.
     """
-    max_total_count = max(budget_bytes / _BUDGET_BYTES_PER_KEY, _MIN_TOTAL_KEY_LIMIT)
     columns = sorted(
         (count, table_id, name)
         for table_id, table in tables.items()
         for name, count in _estimate_value_counts(schemas[table_id], table.successor or table).items()
     )
     total_count = sum(count for count, *_ in columns)
+    excess_bytes = sum(_measure_excess_bytes(table.successor or table) for table in tables.values())
+    bytes_per_key = min(_DERIVED_BYTES_PER_KEY + excess_bytes / max(total_count, 1), _MAX_BUDGET_BYTES_PER_KEY)
+    max_total_count = max(budget_bytes / bytes_per_key, _MIN_TOTAL_KEY_LIMIT)
     changes: dict[str, Coarsening | None] = {}
     while total_count > max_total_count:
         count, table_id, name = columns.pop()
@@ -90,7 +93,13 @@ def plan_budget_coarsenings(
         else:
             keys_per_row = previous.omitted_keys_per_row and previous.omitted_keys_per_row + count / row_count
             changes[table_id] = Coarsening((*previous.omitted_columns, name), previous.max_key_count, keys_per_row)
-    return changes or _plan_restoration(tables, min(_RESTORED_SHARE * max_total_count - total_count, max_key_count))
+    max_restored_count = _RESTORED_SHARE * max(budget_bytes / _MAX_BUDGET_BYTES_PER_KEY, _MIN_TOTAL_KEY_LIMIT)
+    return changes or _plan_restoration(tables, min(max_restored_count - total_count, max_key_count))
+
+
+def _measure_excess_bytes(table: TableView) -> int:
+    """Return the bytes by which keys take the windows past their `max_bytes`. Shrinking does not remove those."""
+    return sum(max(each.file.size_bytes - each.max_bytes, 0) for each in table.models if each.file and each.max_bytes)
 
 
 def _plan_restoration(tables: Mapping[str, TableView], free_key_count: float) -> dict[str, Coarsening | None]:
