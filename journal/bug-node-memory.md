@@ -55,3 +55,9 @@ free memory makes more passes over a large report. Past the budget, the jobs of 
 `test_report_allocates_the_sums_of_one_slice_at_a_time`, `test_chunks_of_a_widened_table_are_bounded_in_bytes`,
 `test_purge_decodes_the_columns_of_its_condition_in_chunks` and
 `test_long_group_values_count_toward_the_key_limit_by_their_bytes`.
+
+**Independent test.** Rebuilds shared the queue of first-level jobs. On a node that was told it had 4 GiB, new group columns for a table of
+40M rows kept another table's first-level job waiting for over a minute; with the host's real memory, one finished every 10 s. Rebuilds
+now reserve in queues of their own, so up to one more merger and report can exceed the budget
+(`test_first_level_job_does_not_wait_for_the_memory_of_a_rebuild`). Five tables on three such nodes then finished `OPTIMIZE`, `DELETE` and
+`ALTER` with exact counts, through a controller failover and a lowered and raised model budget.

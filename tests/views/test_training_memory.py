@@ -1,7 +1,10 @@
 """Training tasks share the memory budget of their node, and the memory slots of their host."""
 
 import asyncio
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
+from contextvars import ContextVar
+
+import pytest
 
 from draftmark.controller.host_memory import HostMemory
 from draftmark.controller.model_messages import TrainingQueue
@@ -10,6 +13,7 @@ from draftmark.node import piece_collector, shard_trainer, training_memory
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.node.training_memory import MemoryBudget
+from draftmark.tasks import gather_or_cancel
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
 from tests.views.test_successors import open_sql_runner
 
@@ -119,6 +123,53 @@ def test_jobs_of_many_tables_finish_one_at_a_time_on_nodes_without_a_budget(tmp_
 
     run_scenario(tmp_path, scenario, node_count=2)
     assert not any(overlaps)
+
+
+@pytest.mark.parametrize("blocked_step", ["merger", "report"])
+def test_first_level_job_does_not_wait_for_the_memory_of_a_rebuild(tmp_path, monkeypatch, blocked_step):
+    monkeypatch.setattr(training_memory, "_BUDGET_SHARE", 0)
+    monkeypatch.setattr(training_memory, "_MAX_EXEMPT_BYTES", 0)
+    monkeypatch.setattr(shard_trainer, "count_training_slots", lambda: 16)
+    is_blocked, has_window, build_window = asyncio.Event(), asyncio.Event(), ModelBuilder._build_window
+
+    async def block_rebuild(step, schema):
+        if step == blocked_step and schema.group_columns == ("order_id",):
+            is_blocked.set()
+            await asyncio.Event().wait()
+
+    async def build_unless_blocked(builder, request):
+        await block_rebuild("merger", request.schema)
+        model = await build_window(builder, request)
+        if request.schema.name == "other" and request.queue is TrainingQueue.URGENT:
+            has_window.set()
+        return model
+
+    async def train_unless_blocked(trainer, request):
+        current_schema.set(request.sources[0].rows.schema)
+        return await train_piece(trainer, request)
+
+    async def gather_unless_blocked(coroutines):
+        with ExitStack() as stack:
+            for coroutine in coroutines:
+                stack.callback(coroutine.close)
+            await block_rebuild("report", current_schema.get())
+            return await gather_or_cancel(coroutines)
+
+    current_schema, train_piece = ContextVar("schema"), ShardTrainer.train_piece
+    monkeypatch.setattr(ModelBuilder, "_build_window", build_unless_blocked)
+    monkeypatch.setattr(ShardTrainer, "train_piece", train_unless_blocked)
+    monkeypatch.setattr(shard_trainer, "gather_or_cancel", gather_unless_blocked)
+
+    async def scenario(cluster):
+        await cluster.acquire_view(await cluster.insert_rows(await cluster.create_table(), 60_000))
+        async with open_sql_runner(cluster) as run_sql:
+            await run_sql("ALTER TABLE events ADD COLUMN order_id BIGINT")
+            await run_sql("ALTER TABLE events SET (group_columns = 'order_id')")
+        await asyncio.wait_for(is_blocked.wait(), TIMEOUT_S)
+        await cluster.insert_rows(await cluster.create_table("other"), 60_000)
+        await asyncio.wait_for(has_window.wait(), TIMEOUT_S)
+
+    run_scenario(tmp_path, scenario, node_count=1)
 
 
 def test_task_waits_in_order_and_only_while_its_own_queue_is_occupied():

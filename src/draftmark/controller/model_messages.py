@@ -71,6 +71,7 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     is_large: bool = False  # The task takes several times the bytes of a large window in memory.
     is_small: bool = False  # The task has its own slots, so that it does not wait for another table's bulk load.
     memory_bytes: int = 0  # The task's expected peak.
+    is_rebuild: bool = False  # See `BuildModelRequest`.
 
 
 class ExtensionBase(msgspec.Struct, frozen=True):
@@ -98,6 +99,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     backlog_s: float = 0.0  # For a new delta, the age of the table's oldest one.
     key_count: int = 0  # Estimated from the models that the window replaces or extends.
     has_unknown_keys: bool = False  # One of those models has no file, so `key_count` omits its keys.
+    is_rebuild: bool = False  # It can take minutes, so the first-level jobs of its `queue` do not wait for its memory.
 
     @property
     def row_count(self) -> int:

@@ -208,6 +208,7 @@ class Trainer:
                 job_id=job_id if is_trained else "",
                 key_count=int(sum(estimate_key_counts(model.key_sketch for model in models))),
                 has_unknown_keys=any(model.file is None for model in models),
+                is_rebuild=job.kind is JobKind.REBUILD,
             )
             task = asyncio.create_task(self._run_job(job, request, node_id))
             self._tables[schema.table_id].jobs.append(_RunningJob(job, node_id, request.job_id, task))

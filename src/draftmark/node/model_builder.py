@@ -122,7 +122,7 @@ class ModelBuilder:
         if request.max_bytes is None:
             return await self._store_model(request, request.rows, await self._build_points(request))
         size_bytes = estimate_task_bytes(request, max(request.max_bytes, request.base.max_bytes if request.base else 0))
-        queue_name = f"merger-{request.queue}" + "-small" * request.is_small_job
+        queue_name = f"merger-{request.queue}" + "-small" * request.is_small_job + "-rebuild" * request.is_rebuild
         async with self._memory_budget.reserve_bytes(queue_name, size_bytes):
             return await self._build_window(request)
 

@@ -217,12 +217,12 @@ class PieceCollector:
         is_large = max_bytes + WINDOW_BYTES_PER_KEY * self._request.key_count >= _MIN_LARGE_WINDOW_BYTES
         # A first-level summary overtakes the previous job's report, so that its plan is ready when that report ends.
         is_small = self._request.is_small_job or (is_summary and queue is TrainingQueue.URGENT)
-        memory_bytes = estimate_task_bytes(self._request, max_bytes)
+        memory_bytes, is_rebuild = estimate_task_bytes(self._request, max_bytes), self._request.is_rebuild
 
         def create_task(task_id: str) -> TrainPieceRequest:
             address = self._context.address
             return TrainPieceRequest(
-                task_id, address, group, queue, message, retains_report, is_large, is_small, memory_bytes
+                task_id, address, group, queue, message, retains_report, is_large, is_small, memory_bytes, is_rebuild
             )
 
         await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)

@@ -180,7 +180,7 @@ class ShardTrainer:
             async with (
                 self._hold_slot(slot_name, self._slot_count),
                 self._hold_slot(memory_slot_name, self._large_slot_count) if request.is_large else nullcontext(),
-                self._memory_budget.reserve_bytes(slot_name, request.memory_bytes),
+                self._memory_budget.reserve_bytes(slot_name + "-rebuild" * request.is_rebuild, request.memory_bytes),
                 self._small_job_lock.hold_lock() if request.is_small else nullcontext(),
             ):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
