@@ -17,3 +17,5 @@ typo. An empty batch under a key of the stream now records each excluded field t
 Like the stream's position, it outlives `TRUNCATE`. The same test found that [a value could depend on its batch](bug-value-depends-on-batch.md).
 
 **Test.** The tests from `test_other_partitions_are_stored_while_the_controller_is_replaced` on, in `tests/client/test_consume.py`.
+
+**Independent test.** The recorded exclusion held after a restart, added and dropped columns, `TRUNCATE`, a rename and a restore.

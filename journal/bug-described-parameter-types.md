@@ -20,3 +20,5 @@ The independent test of this fix found that `to_date($1, 'YYYY-MM-DD')` beside `
 year. It is now a date. `width_bucket(x, $1::int, $2::int, n)` and `1 / ($1 - 1)` failed because every number had the sample value 1. A
 failed description is now repeated with the numbers 2, 3 and so on, so an invalid statement is planned twice. One that is invalid for both
 sets of values is still refused.
+
+In an independent test of the repeated description, five statements were prepared through libpq, and each that ran had the described result types.

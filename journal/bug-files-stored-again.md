@@ -14,3 +14,5 @@ all be enumerated, and are still stored again. `test_partition_value_that_versio
 
 **Test.** `test_glob_that_the_shell_expanded_skips_uncommitted_and_empty_files` in `tests/loading/test_paths.py`, and the tests from
 `test_file_that_version_0_2_read_differently_is_not_stored_again` on, in `tests/client/test_commands.py`.
+
+**Independent test of padded partitions.** `load` refused `month=1` after `month=01`, and stored the same file under other values.

@@ -17,3 +17,7 @@ of recovery, also passed with a limit of two ticks.
 If the list itself is damaged, `recover-shard` takes those rows for the first tick's when it compares copies.
 
 **Tests.** `test_manifest_does_not_grow_with_the_ticks_of_a_segment`, the test after it, and the first one in `tests/store/test_shard_store.py`.
+
+**Independent test.** On directories of 0.2.0 and 0.3.0, with segments of up to 1,474 ticks, no answer was wrong through merges, damaged lists,
+a crash, backup and restore, `DELETE`, retention and `recover-shard`. Segments stay at version 1: their footer and columns are unchanged, and only
+a manifest of version 3, which 0.3.0 refuses, refers to the list.

@@ -29,3 +29,5 @@ Wrong passwords from the user's own address, as behind a proxy, cannot be told f
 those on wrong passwords in `tests/gateway/test_catalog.py`.
 
 **Independent test.** One user at one address held 1,800 connections on each port without a refusal.
+
+Beside two users who filled both ports, the admin got 32 HTTP connections and 16 sessions, and no more.

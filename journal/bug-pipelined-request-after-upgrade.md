@@ -16,3 +16,5 @@ opens a connection for each.
 **Test.** `test_response_to_an_upgrade_offer_ends_the_connection` in `tests/gateway/test_http_limits.py`.
 
 aiohttp 3.14.0 closes the connection without any response if an upload offers `websocket`. The lowest supported version is now 3.14.5.
+
+**Independent test.** Java's `HttpClient` sent 600 requests from eight threads, with uploads of up to 4 MB; all were answered, and each row stored once.

@@ -17,3 +17,6 @@ view, as after such a step on the gateway's host. A jump is measured up to 2 s s
 
 **Tests.** `tests/coordinator/test_clock_gain.py`, `test_gateway_whose_clocks_stood_still_is_stale_without_a_controller` and
 `test_read_that_shows_stopped_clocks_is_not_shared`.
+
+**Independent test.** Pauses and restarts of members, a paused gateway, backward steps and a step of 5 s gave no `stale` answer. A step of 12 s
+on all three members, or of an hour on one, gave about a second of them.
