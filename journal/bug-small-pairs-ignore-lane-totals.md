@@ -13,6 +13,9 @@ also under further filters. `query/unsummed_keys.py` replaces the limits that th
 and adds the error of dividing a remainder ([formulas](../docs/error-model.md#keys-without-totals)). Fitting the lanes alone would
 spread an expensive carrier's excess over the other pairs of its lanes. No format changes.
 
+A first version gave a group with the share *f* of a remainder √*f* of its excess as an error. Where one small pair held a lane's whole
+excess, 28 of 59 such lanes missed. The error now allows for all of it.
+
 **Result.** The same query on a real cluster misses 0 of 20, and meets `max_error`. On 2M rows of that table and one host, 88% of all
 lanes are within 2% under that filter.
 

@@ -135,3 +135,16 @@ def test_hard_limits_of_imputed_pairs_hold(state):
         sql = f"SELECT {keys}, {measures} FROM events WHERE {condition} GROUP BY {keys}"
         for aggregation in table.plan_query(sql).aggregations:
             assert not list_misses(table.model_set, rows, aggregation, 1e12)[0], sql
+
+
+def test_one_small_pair_may_hold_the_whole_excess_of_its_lane():
+    random = np.random.default_rng(1)
+    lanes = draw_zipf(random, 3000, ROW_COUNT)
+    carriers = (lanes + random.geometric(0.15, ROW_COUNT)) % 100
+    factors = np.where((lanes % 50 == 0) & (lanes > 0) & (carriers == (lanes + 12) % 100), 100, 1)
+    costs = random.lognormal(4, 0.4, ROW_COUNT) * factors
+    columns = {"lane": encode_text(lanes), "carrier": encode_text(carriers), "cost": costs}
+    schema, rows = infer_table(columns, "lane", "carrier")
+    table = LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, 1)]))
+    misses, _ = find_misses(table, "SELECT lane, SUM(cost) FROM events WHERE carrier IN ('12', '62') GROUP BY 1")
+    assert sum(int(key[0]) % 50 == 0 for key, *_ in misses) <= 3  # Of 59 lanes.

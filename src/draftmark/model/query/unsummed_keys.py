@@ -46,8 +46,9 @@ class _Margin:
         """Return [(rows explained, variance of the fit, variance of attribution, squared rows unexplained), group]."""
         shares = self._counts / (self._counts + self._other_counts + TINY) * remainder.is_fitted.take(self._codes)
         excesses = _ATTRIBUTION_SHARE * remainder.excesses.take(self._codes) * (self._other_counts > 0)
+        excesses *= np.maximum(shares, 1 - shares)
         fit_variances = shares**2 * remainder.variances.take(self._codes)
-        terms = shares * self._counts, fit_variances, shares * excesses**2, (1 - shares) * self._squares
+        terms = shares * self._counts, fit_variances, excesses**2, (1 - shares) * self._squares
         return np.array([self._sum_cells(each) for each in terms])
 
     def _sum_cells(self, addends: np.ndarray) -> np.ndarray:
