@@ -216,3 +216,49 @@ async def test_directory_is_old_for_a_shard_that_another_one_activated_after_a_r
         assert not cluster.hosts["c"]._replicas[0].state.is_intact
         await wait_until(lambda: cluster.hosts["c"]._activator.request_activation(1))
         await cluster.stop_nodes("c")
+
+
+async def stop_shard_with_rows(cluster):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+    await cluster.stop_nodes("a", "b")
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize("is_copy", [False, True])
+@with_cluster
+async def test_directory_that_did_not_register_is_old_once_the_next_one_is_activated(
+    cluster, monkeypatch, caplog, is_copy, is_rebooted
+):
+    await stop_shard_with_rows(cluster)
+    with monkeypatch.context() as patch:
+        if is_rebooted:
+            patch.setattr("draftmark.node.data_directory.BOOT_ID", "next")
+        await restart_without_coordinator_space(cluster, patch, "c", cluster.directory / "c")
+        if is_copy:
+            shutil.copytree(cluster.directory / "c", cluster.directory / "next")  # The node's task has not run yet.
+        await wait_until(lambda: "retrying the registration" in caplog.text or "c" in cluster.hosts)
+        await cluster.stop_nodes("c")
+    cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", cluster.directory / "next"))
+    await wait_until(lambda: "c" in cluster.hosts and cluster.hosts["c"]._activator.request_activation(0))
+    await cluster.stop_nodes("c")
+    await cluster.start_nodes("c")
+    assert not cluster.hosts["c"]._replicas[0].state.is_intact
+
+
+@with_cluster
+async def test_copy_from_before_an_inherited_registration_is_old_once_the_coordinator_has_space(cluster, monkeypatch):
+    await stop_shard_with_rows(cluster)
+    nodes = cluster.context.topology.nodes
+    activation = nodes["c"].activation
+    with monkeypatch.context() as patch:
+        await restart_without_coordinator_space(cluster, patch, "c", cluster.directory / "c")
+        shutil.copytree(cluster.directory / "c", cluster.directory / "copy")  # The node's task has not run yet.
+        await wait_until(lambda: "c" in cluster.hosts)
+    await wait_until(lambda: nodes["c"].activation > activation)
+    for name in ("copy", "c"):
+        await cluster.stop_nodes("c")
+        cluster.tasks["c"] = asyncio.create_task(cluster.run_node("c", cluster.directory / name))
+        await wait_until(lambda: "c" in cluster.hosts)
+        assert cluster.hosts["c"]._replicas[0].state.is_intact == (name == "c")

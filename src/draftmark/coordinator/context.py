@@ -123,10 +123,7 @@ def _enable_detours(context: ProcessContext) -> None:
 
 
 async def write_node_record(
-    context: ProcessContext,
-    rebuild_count: int = 0,
-    activation: Registration = NO_REGISTRATION,
-    inherited: Registration | None = None,
+    context: ProcessContext, rebuild_count: int = 0, inherited: Registration | None = None
 ) -> None:
     """Write this node's NodeRecord with a new registration, once per process. Retries while unavailable.
 
@@ -137,7 +134,6 @@ async def write_node_record(
     while context.registration == NO_REGISTRATION:
         existing, registration = topology.nodes.get(config.node_id), (rebuild_count, topology.revision + 1)
         is_draining = bool(existing and existing.is_draining)
-        activation = max(activation, existing.activation) if existing else activation
         record = NodeRecord(
             config.node_id,
             config.host_id,
@@ -145,7 +141,7 @@ async def write_node_record(
             is_draining,
             config.zone,
             registration,
-            activation=activation,
+            activation=existing.activation if existing else NO_REGISTRATION,
             shard_activations=existing.shard_activations if existing else (),
         )
         try:

@@ -7,6 +7,7 @@ A process that holds the very lock of the registered one has proof of its end, a
 
 Before a process acknowledges an entry, it writes a new activation to its directory and then to its record. So a
 directory with an earlier activation is known to be old, and its replicas count as damaged until they have caught up.
+An activation is a committed registration or the revision of the process's own write, so no other process has it.
 The record keeps the earlier activation for each shard that has not needed the later directory.
 """
 
@@ -56,10 +57,14 @@ class Activator:
     """An old or empty directory is activated on demand, shard by shard. So a start without the disk outdates only
     the replicas for which it may have acknowledged entries."""
 
-    def __init__(self, context: ProcessContext, directory: DataDirectory, is_active: bool) -> None:
+    def __init__(
+        self, context: ProcessContext, directory: DataDirectory, is_active: bool, is_inherited: bool, rebuild_count: int
+    ) -> None:
         self._context = context
         self._directory = directory
         self._is_active = is_active
+        self._is_inherited = is_inherited
+        self._rebuild_count = rebuild_count
         self._inactive_ids = set(dict(context.topology.nodes[context.process_name].shard_activations))
         self._requested_ids: set[int] = set()
         self._is_requested = asyncio.Event()
@@ -74,6 +79,11 @@ class Activator:
 
     async def activate_on_request(self) -> None:
         context, topology, node_id = self._context, self._context.topology, self._context.process_name
+        # A process that inherited its registration outdates earlier copies of its directory once etcd has space.
+        if self._is_inherited and (
+            revision := await _update_record(context, node_id, context.registration, is_forced=True)
+        ):
+            await _activate_directory(context, self._directory, (self._rebuild_count, revision))
         while await self._is_requested.wait() and (node := topology.nodes.get(node_id)):
             self._is_requested.clear()
             changes: dict[str, Any] = {}
@@ -104,6 +114,11 @@ async def _write_activation(directory: DataDirectory, activation: Registration) 
     await run_disk_io(write_file_atomically, directory.path / _ACTIVATION_NAME, encode_record(activation))
 
 
+async def _activate_directory(context: ProcessContext, directory: DataDirectory, activation: Registration) -> None:
+    await _write_activation(directory, activation)
+    await _update_record(context, context.process_name, context.registration, activation=activation)
+
+
 async def register_directory(
     context: ProcessContext, directory: DataDirectory, rebuild_count: int, is_empty: bool
 ) -> Activator:
@@ -117,25 +132,26 @@ async def register_directory(
                 f"data_directory {directory.path} has been replaced by the process that runs as {existing.node_id} at "
                 f"{existing.address}; to use this directory again, stop that process first",
             )
-    activation = NO_REGISTRATION
-    if is_current := is_directory_current(context, directory) and not (is_empty and existing):
-        await _write_activation(directory, activation := (rebuild_count, context.topology.revision + 1))
-    else:
+    if not (is_current := is_directory_current(context, directory) and not (is_empty and existing)):
         await run_disk_io(directory.mark_unverified)
     lock_id, owner_path = directory.identify_lock(), directory.path / "owner.json"
     inherited = existing.registration if existing and is_current else None
     if not owner_path.exists() or owner_path.read_bytes() != encode_record((lock_id, inherited)):
         inherited = None
-    await write_node_record(context, rebuild_count, activation, inherited)
-    if not is_current:  # No earlier process can activate a shard any more.
+    await write_node_record(context, rebuild_count, inherited)
+    is_current = is_current and is_directory_current(context, directory)  # No earlier process can activate any more.
+    if not is_current:
         node, stored = context.topology.nodes[context.process_name], _read_activation(directory)
         shard_ids = [key for key in directory.list_shard_ids() if stored < node.get_activation(key)]
         logger.warning("data_directory %s is empty or old; it is outdated for shards %s", directory.path, shard_ids)
         for shard_id in shard_ids:
             await run_disk_io(directory.get_replica_directory(shard_id).mark_damaged)
     await run_disk_io(write_file_atomically, path, encode_record(context.registration))
+    is_inherited = context.registration == inherited
+    if is_current and not is_inherited:
+        await _activate_directory(context, directory, context.registration)
     await run_disk_io(write_file_atomically, owner_path, encode_record((lock_id, context.registration)))
-    return Activator(context, directory, is_current)
+    return Activator(context, directory, is_current, is_inherited, rebuild_count)
 
 
 async def answer_probes(context: ProcessContext) -> None:
@@ -155,15 +171,21 @@ async def probe_registered_process(context: ProcessContext, node_id: str) -> boo
     return node_id in nodes and not nodes[node_id].is_probed
 
 
-async def _update_record(context: ProcessContext, node_id: str, registration: Registration, **changes: Any) -> None:
+async def _update_record(
+    context: ProcessContext, node_id: str, registration: Registration, is_forced: bool = False, **changes: Any
+) -> int:
+    """Return the revision of the write, or 0 without one. With `is_forced`, an unchanged record is written too."""
     topology, key = context.topology, get_node_key(node_id)
     while (node := topology.nodes.get(node_id)) and node.registration == registration:
-        if (record := replace(node, **changes)) == node:
-            return
+        if (record := replace(node, **changes)) == node and not is_forced:
+            break
         try:
-            await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)})
+            expected = {key: topology.get_revision(key)}
+            if revision := await topology.commit_transaction(expected, {key: encode_record(record)}):
+                return revision
         except DraftmarkError as error:
             if not error.retryable:
                 raise
             logger.warning("retrying the write of key %s: %s", key, error)
             await asyncio.sleep(_RETRY_DELAY_S)
+    return 0
