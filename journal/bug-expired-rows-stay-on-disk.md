@@ -15,3 +15,6 @@ left the disk at most 110 s after its expiry.
 that purges a `DELETE` of the table, leaves the segment to the next one.
 
 **Test.** `test_expired_rows_leave_a_segment_that_has_later_rows` in `tests/store/test_shard_store.py`.
+
+The independent test compared exact answers with acknowledgements while rows expired, a column was added and nodes restarted, and missed no
+retained row.

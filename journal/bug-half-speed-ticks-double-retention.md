@@ -28,3 +28,5 @@ a run would let one process with a shifted monotonic clock outvote the other hos
 
 **Test.** The last four tests in `tests/views/test_wrong_clocks.py`, and
 `test_restored_rows_keep_their_age_through_a_jump_and_half_speed_ticks` in `tests/backup/test_repeated_restores.py`.
+
+The independent test stepped every clock of a cluster forward by an hour and back by 30 s under ingest, and no row left early.

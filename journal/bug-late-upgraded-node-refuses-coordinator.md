@@ -16,3 +16,6 @@ Skipping the check for these files would have accepted an older coordinator. The
 
 **Test.** `test_copy_that_version_0_3_wrote_after_the_upgrade_is_compared_by_its_entries` in
 `tests/views/test_lost_coordinator_data.py`.
+
+In the independent test, the late nodes accepted the current etcd, and refused an earlier snapshot whose revision had since passed their
+copies'.

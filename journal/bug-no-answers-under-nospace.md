@@ -16,3 +16,6 @@ of a coordinator that refuses writes in `tests/replication/test_replaced_node.py
 
 **Open, and no fix exists.** After a reboot, the replicas stay closed until the alarm is disarmed. The node cannot be told from a clone of its disk on
 another machine, and without a write nothing keeps both from [voting](bug-replaced-machine-votes.md). That case is expected to fail.
+
+The independent test confirmed the inherited registration on a cluster, and found that such a start could [hide an old
+disk](bug-two-directories-share-activation.md).

@@ -28,3 +28,6 @@ A directory is now activated shard by shard. The node's record keeps the earlier
 directory has not taken part in, and the returning disk stays intact for those. The directory needs no list of its own, as an outdated replica's
 marker says so until it has caught up. This costs an empty or old directory one coordinator write per shard. The same case now needs no override
 on a cluster, and keeps all rows. `test_replica_stays_intact_if_a_start_without_its_disk_acknowledged_nothing_for_its_shard` shows it.
+
+The independent test of that fix restarted clusters of three and five nodes on old, copied and empty directories for 11 minutes each without a
+lost row, and found [one gap](bug-two-directories-share-activation.md) by reading.

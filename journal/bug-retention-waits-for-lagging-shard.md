@@ -40,3 +40,5 @@ is expected to fail, as the ticks are not stored.
 **Open.** A returned shard's old rows leave only once their model is retrained. When the fault test paused every process for 12 s just after a return, the
 next watermark still had rows of 29 s under a retention of 20 s, and the one 2.5 s later did not. Dropping the model at once would refuse the table's model queries
 meanwhile. `test_expired_rows_of_a_returned_shard_leave_at_the_next_tick` is expected to fail.
+
+In the independent test's outages of two of five nodes, no row left early, and no `as_of` gave other rows than its answer.

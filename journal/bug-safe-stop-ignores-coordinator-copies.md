@@ -15,3 +15,5 @@ too few domains. Lowering the number of copies instead would let a rebuild of th
 
 **Test.** `test_all_shards_count_while_one_stop_would_leave_too_few_copies_of_the_coordinator` in
 `tests/views/test_safe_stop.py`.
+
+In the independent test, all shards counted with two of five nodes down, and none once one of them was removed.

@@ -10,3 +10,5 @@ which is more than the longest interval between ticks. A wrong clock thus causes
 **Cost.** The command takes 8 s in that state, and up to 6 s on a host with a wrong clock.
 
 **Test.** `test_cluster_is_unhealthy_while_its_watermark_stalls` in `tests/views/test_safe_stop.py`.
+
+The independent test saw the problem with all nodes stopped, and none for an idle cluster from a host whose clock was an hour off.
