@@ -532,12 +532,13 @@ def cause_bin_excess(table):
     return [format_query("value", f"account = {key}", f"x <> {50 * key + 25}") for key in range(20)]
 
 
-@register_scenario(*SAMPLE_TERMS, "typical_drift")
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
 def cause_value_times(table):
-    """Two numbers in one bin replace each other at noon."""
-    table.x = np.where(table.noise < 0.01, 30 + (table.hours < 12), np.floor(100 * table.x))
-    table.budget_bytes = 300_000
-    return [sql for value in (30, 31) for sql in table.format_periods(f"x = {value}", 6, None)]
+    """Ten rare texts replace ten others at noon, so that the size of their bin is steady."""
+    codes = np.where(table.x < 0.02, 200 + 1000 * table.x // 2 + 10 * (table.hours < 12), 200 * table.noise)
+    table.x = encode_text(codes.astype(np.int64))
+    lists = [", ".join(f"'{code}'" for code in range(first, first + 10)) for first in (200, 210)]
+    return [sql for texts in lists for sql in table.format_periods(f"x NOT IN ({texts})", 4, None)]
 
 
 @register_scenario("evidence")

@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_misses
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_groups, list_misses
 from tests.model.test_concentrated_rows import ROW_COUNT, train_table
 
 
@@ -45,3 +45,20 @@ def test_excluded_text_with_large_and_skewed_values_is_covered_by_hour():
     sql = "SELECT date_trunc('hour', ts), SUM(cost) FROM events WHERE city <> '77' GROUP BY 1"
     miss_count, cell_count = count_misses(columns, sql)
     assert cell_count == 48 and miss_count <= 2
+
+
+def test_filters_on_independent_columns_stay_narrow_by_hour():
+    random = np.random.default_rng(3)
+    columns = {
+        "ts": pa.array(START_US + random.integers(0, 24 * HOUR_US, ROW_COUNT), pa.timestamp("us")),
+        "lane": encode_text(draw_zipf(random, 2000, ROW_COUNT)),
+        "carrier": encode_text(draw_zipf(random, 40, ROW_COUNT)),
+        "depot": random.integers(0, 400, ROW_COUNT),
+        "weight": random.lognormal(4, 1, ROW_COUNT).round(),
+    }
+    model_set, rows = train_table(columns, 1)
+    table = LocalTable(model_set.schema, rows, model_set)
+    for condition, max_width in (("weight BETWEEN 10 AND 70", 0.003), ("depot = 17", 0.4)):
+        query = table.plan_query(f"SELECT date_trunc('hour', ts), COUNT(*) FROM events WHERE {condition} GROUP BY 1")
+        groups = list_groups(model_set.estimate_groups(query.aggregations[0], 0.95))
+        assert np.median([(high - low) / (2 * count) for ((count, low, high),) in groups.values()]) < max_width

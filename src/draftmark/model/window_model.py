@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
+from draftmark.model.clustering import PERIOD_COUNT, is_clustered
 from draftmark.model.container import unpack_arrays
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
@@ -57,8 +58,10 @@ class WindowModel(Model):
         self.mixture, self.rollups = header.mixture, header.rollups or Rollups(None, {})
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
+        self._full_sample = header.mixture.sample  # Thinned copies keep it.
         self._key_masks: dict[tuple[int, int], np.ndarray] = {}
         self._sampled_keys: dict[tuple[int, int], np.ndarray] = {}
+        self._clusterings: dict[tuple[str, str | None], bool] = {}
         self._shared_bins: dict[str, SharedBins | None] = {}
         self._pair_totals: dict[int, PairTotals] = {}
 
@@ -66,6 +69,15 @@ class WindowModel(Model):
         if family not in self._pair_totals:
             self._pair_totals[family] = PairTotals(self.mixture, family)
         return self._pair_totals[family]
+
+    def has_clusters(self, name: str, other: str | None) -> bool:
+        """Return whether the values of the column `name` cluster in those of `other`, or for None in time."""
+        if (name, other) not in self._clusterings:
+            values = self._full_sample.columns[name]
+            periods = np.arange(len(values)) * PERIOD_COUNT // max(len(values), 1)
+            labels = self._full_sample.columns[other] if other else periods
+            self._clusterings[name, other] = is_clustered(values, labels)
+        return self._clusterings[name, other]
 
     def get_shared_bins(self, name: str) -> SharedBins | None:
         if name not in self._shared_bins:

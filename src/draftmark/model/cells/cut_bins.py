@@ -20,9 +20,12 @@ from draftmark.model.simd.lanes import TINY, compile_kernel
 
 EXCESS_DEVIATION_COUNT = 3  # Of the noise in the sum of a bin.
 
+_MIN_REJECTING_SHARE = 0.8  # Of a category's bin that passes, if the filter rejects only a few of its keys.
+_RESIDUAL_VARIANCE_RATIO = 2  # A query tests many time groups, so a residual needs about four standard errors.
+
 # Sums over the sampled rows of a time group: the expected passing rows; the residual of their number, and its variance;
-# the residual of their centered sum, and its variances.
-_SIZE, _COUNT_RESIDUAL, _EDGE, _SUM_RESIDUAL, _OBSERVED, _EXPECTED, _FIELD_COUNT = range(7)
+# the part of that from rejected keys; the residual of their centered sum, and its variances.
+_SIZE, _COUNT_RESIDUAL, _EDGE, _REJECTED_EDGE, _SUM_RESIDUAL, _OBSERVED, _EXPECTED, _FIELD_COUNT = range(8)
 
 
 @compile_kernel
@@ -145,7 +148,7 @@ def measure_time_errors(
     """Return [(count, mean), time group]: the squared errors of giving the coarse bins their shares of all time.
 
     The first is relative to the rows that pass filter `index`. `segments` has the ranges and groups of TimeSegments.
-    No grid shows when the single values of a bin have their rows, so a count is at most as precise as the sample.
+    A count has the significant residual of the sample, and for a few rejected keys, which may be new, its noise too.
     """
     bins, shares = _get_table_bins(model, filters, index, COUNTS), get_shares(conditions, index)
     column, measure = model.columns[filters.columns[index + 1]], model.columns[max(filters.columns[0], 0)]
@@ -168,6 +171,7 @@ def measure_time_errors(
             if 0 < share < 1:
                 own[_COUNT_RESIDUAL] += shares[fine_bin] - share
                 own[_EDGE] += share * (1 - share)
+                own[_REJECTED_EDGE] += share * (1 - share) * (column.is_category and share > _MIN_REJECTING_SHARE)
                 if has_measure:
                     moments = measure.row_moments[read_bin(measure.sampled_bins, measure.item_size, row)]
                     expected = item.passing_means[SUM] - share * item.means[SUM]
@@ -178,10 +182,12 @@ def measure_time_errors(
                     own[_OBSERVED] += residual**2
                     own[_EXPECTED] += share * (1 - share) * value**2
     failing_variance = _estimate_failing_variance(measure, bins) if has_measure else 0.0
-    for group, (size, count_residual, edge, sum_residual, observed, expected) in enumerate(sums):
+    for group, (size, count_residual, edge, rejected_edge, sum_residual, observed, expected) in enumerate(sums):
         if edge:
-            noise = min(edge, (WORST_CASE_DEVIATION * edge) ** 2)
-            errors[0, group] = (noise + count_residual**2) / size**2
+            noise = min(rejected_edge, (WORST_CASE_DEVIATION * rejected_edge) ** 2)
+            noise += count_residual**2 * rejected_edge / edge
+            error = estimate_squared_error(count_residual, _RESIDUAL_VARIANCE_RATIO * (edge + 1))
+            errors[0, group] = max(noise, error) / size**2
             square = estimate_squared_error(np.sqrt(max(sum_residual**2 - observed, 0)), expected + TINY)
             time_share = size / (model.sample_rate * passing[COUNT])
             square += failing_variance * model.sample_rate**2 * time_share * max(1 - time_share, 0)

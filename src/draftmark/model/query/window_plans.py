@@ -161,14 +161,26 @@ class WindowPlan:
         return key_count if key_count <= self.keys[-1] else None
 
     def has_unlocated_rows(self) -> bool:
-        """Return whether the matching rows are rare, and the bins of not even the largest key show their groups."""
+        """Return whether the matching rows are rare and may cluster, and the largest key's bins cannot locate them."""
         tiers, filters, is_whole = self.family.marginals.tiers, self.filters, self._time_groups.is_whole
         if is_whole and self.family_index == 0 and self.part_count == 1:
             return False
         max_count = _MAX_RARE_SHARE * self.model.mixture.time_grid.row_counts.item(0)
-        rare_columns = [column for column, count in filters.pass_counts.items() if 0 < count < max_count]
-        if not self.restriction.positions.keys().isdisjoint(self.restriction.conjunction.grouping.axes):
-            return bool(rare_columns) or self.key_table.row_counts.take(self.keys).sum() < max_count
+        has_axis = not self.restriction.positions.keys().isdisjoint(self.restriction.conjunction.grouping.axes)
+        others = [*self.key_table.key_codes, *[None] * (has_axis or not is_whole)]
+        if None in others:  # A value may cluster in time through its keys.
+            others += [name for name in self.model.schema.group_columns if self.model.has_clusters(name, None)]
+        rare_columns = [
+            column
+            for column, count in filters.pass_counts.items()
+            if 0 < count < max_count
+            and any(self.model.has_clusters(self._encoding.columns[column].name, other) for other in others)
+        ]
+        if has_axis:
+            is_rare = self.key_table.row_counts.take(self.keys).sum() < max_count
+            return bool(rare_columns) or (
+                is_rare and any(self.model.has_clusters(name, None) for name in self.key_table.key_codes)
+            )
         if not rare_columns:
             return False
         levels = tiers["bin_levels"][tiers["first_key"].searchsorted(self.keys[0], "right") - 1]
