@@ -16,6 +16,10 @@ spread an expensive carrier's excess over the other pairs of its lanes. No forma
 A first version gave a group with the share *f* of a remainder √*f* of its excess as an error. Where one small pair held a lane's whole
 excess, 28 of 59 such lanes missed. The error now allows for all of it.
 
+The independent test of this fix found a regression: sums of a mostly NULL measure missed in 3 to 6.5% of small pairs, such as 0.9 [0, 8.0] for 45.
+An imputed number of values is a fraction, and the true one is 0 or 1. Such sums now reach their hard limits. In
+`test_small_pairs_of_a_mostly_null_measure_are_covered`, 9.2% and 6.5% had missed.
+
 **Result.** The same query on a real cluster misses 0 of 20, and meets `max_error`. On 2M rows of that table and one host, 88% of all
 lanes are within 2% under that filter.
 

@@ -148,3 +148,24 @@ def test_one_small_pair_may_hold_the_whole_excess_of_its_lane():
     table = LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, 1)]))
     misses, _ = find_misses(table, "SELECT lane, SUM(cost) FROM events WHERE carrier IN ('12', '62') GROUP BY 1")
     assert sum(int(key[0]) % 50 == 0 for key, *_ in misses) <= 3  # Of 59 lanes.
+
+
+@pytest.mark.parametrize("value_share", [0.03, 0.2])
+def test_small_pairs_of_a_mostly_null_measure_are_covered(value_share):
+    random = np.random.default_rng(2)
+    lanes = draw_zipf(random, 6000, ROW_COUNT, 0.8)
+    carriers = (lanes + random.geometric(0.5, ROW_COUNT)) % 60
+    fees = pa.array(random.choice([45.0, 50.0], ROW_COUNT), mask=random.random(ROW_COUNT) > value_share)
+    schema, rows = infer_table(
+        {"lane": encode_text(lanes), "carrier": encode_text(carriers), "fee": fees}, "lane", "carrier"
+    )
+    table = LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, 1)]))
+    for measure, condition in [
+        ("SUM(fee)", "TRUE"),
+        ("AVG(fee)", "TRUE"),
+        ("COUNT(fee)", "TRUE"),
+        ("COUNT(*)", "fee > 0"),
+    ]:
+        sql = f"SELECT lane, carrier, {measure} FROM events WHERE lane > '5' AND {condition} GROUP BY 1, 2"
+        misses, cell_count = find_misses(table, sql)
+        assert len(misses) <= 0.01 * cell_count, sql

@@ -118,6 +118,11 @@ def _bound_imputed_pairs(
         variances = variances + constants.key_dependence**2 * squares * row_variances
         biases = np.sqrt(variances) * np.abs(sums[..., COUNT]) / (row_counts + TINY)
         groups["biases"][rows, :, SUM_AGGREGATE:] += biases[..., None]
+        if plan.model.mixture.structure.encoding.measure_weights[name][VALID]:
+            # An imputed number of values is a fraction, and a small group's true one is far from normal around it.
+            distances = np.maximum(highs[..., SUM] - sums[..., SUM], sums[..., SUM] - lows[..., SUM])
+            has_few_values = sums[..., VALID] < _MIN_SAMPLE_SIZE
+            groups["biases"][rows, :, SUM_AGGREGATE] += has_few_values * distances / _LIMIT_DEVIATION_COUNT
 
 
 def _replace_limits(
