@@ -12,7 +12,7 @@ from draftmark.model.training.window_training import train_window
 from tests.model.awkward_tables import format_hours, format_query
 from tests.model.error_scenarios import ROW_COUNT, ScenarioTable, add_distracting_columns
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import draw_zipf, infer_table, list_misses
+from tests.model.model_helpers import draw_zipf, encode_text, infer_table, list_misses
 
 
 @pytest.fixture
@@ -98,3 +98,43 @@ def test_groups_from_the_sample_allow_for_rare_large_values(table):
     table.other_columns["customer_id"] = (20_000 * table.x).astype(np.int64)
     table.accounts, codes = (20 * table.y).astype(np.int64), ", ".join(map(str, range(0, 20_000, 3)))
     assert_covered(table, [format_query("value", f"customer_id IN ({codes})", key="account")])
+
+
+def test_price_change_of_a_class_is_covered_at_its_limit(table):
+    table.values, table.budget_bytes = table.values / 4 + 1 + 0.3 * (table.hours >= 12) * (table.x > 0.37), 150_000
+    assert_covered(table, table.format_periods("x <= 0.37", 3, None))
+
+
+def test_price_rise_within_a_bucket_is_covered(table):
+    table.x, table.budget_bytes, factors = table.x.round(), 200_000, 1 + 0.03 * (table.hours >= 13.5)
+    table.values = np.exp(table.x * 4 * table.y) * table.random.lognormal(0, 0.1, ROW_COUNT) * factors
+    assert_covered(table, [format_query("value", "x = 0", format_hours(13.5, 10.5), key="account")])
+
+
+@pytest.mark.parametrize(
+    ("hour_count", "excess"),
+    [
+        (3, 4),
+        pytest.param(0.25, 12, marks=pytest.mark.xfail(strict=True, reason="the bins' sums dilute a brief incident")),
+    ],
+)
+def test_excluded_value_takes_its_incident_along(table, hour_count, excess):
+    depots, table.budget_bytes = draw_zipf(table.random, 300, ROW_COUNT), 300_000
+    table.other_columns["depot"] = encode_text(depots)
+    table.values += excess * (depots == 60) * (table.hours >= 6) * (table.hours < 6 + hour_count)
+    assert_covered(table, [format_query("value", "depot <> '60'", format_hours(6, hour_count))])
+
+
+def test_table_has_totals_in_time_with_any_budget(table):
+    table.values, table.budget_bytes = table.random.normal(0.3 * (table.hours // 4 == 1), 4), 30_000
+    add_distracting_columns(table)
+    trained, sql = train_table(table), f"SELECT AVG(value) FROM events WHERE {format_hours(4, 4)}"
+    assert trained.answer_from_models(sql).table[0][0].as_py() == pytest.approx(0.3, abs=0.06)
+
+
+@pytest.mark.xfail(strict=True, reason="no sum or sampled row shows the odds ratio of a small cell")
+def test_small_cell_whose_rows_mostly_fail_a_rarely_failing_filter_is_covered(table):
+    table.accounts, table.budget_bytes = table.accounts % 10, 150_000
+    table.y = encode_text(table.y < np.where(table.x > 0.98, 0.4, 0.05 * (table.accounts > 0) + 0.002))
+    add_distracting_columns(table)
+    assert_covered(table, ["SELECT COUNT(*) FROM events WHERE account = 0 AND y = '1' AND x < 0.98"])

@@ -32,6 +32,9 @@ VARIANCE, SQUARED_BIAS = range(2)
 _MIN_DEPENDENCE = 0.15
 _MIN_KEY_DEPENDENCE = 0.1
 _EXTREME_ODDS_RATIO = 300
+_MAX_CUT_SHARE = (
+    0.9  # Of the cut bins' rows, so that the others show a key's common change even if it has no other bin.
+)
 _MIN_OTHER_BIN_SHARE = 0.4  # Rows that join a bin raise its share only in proportion to the other bins' share.
 
 
@@ -200,7 +203,7 @@ def _add_bin_errors(
             excess *= constants.bin_excess * WORST_CASE_DEVIATION * request.filters.is_discrete[index - 1]
             square += max(excess, compute_misplaced_error(request, item.excess)) ** 2
         square *= (edge / overall_edge) ** 2
-        if cell.has_sums and columns[index] != columns[0]:
+        if cell.has_sums and columns[index] != columns[0] and not request.time_groups.is_whole:
             square += _compute_sum_drift(request, cell, table, item, time_slice.means, index, risk)
         for aggregate in range(1, AGGREGATE_COUNT):
             squared_biases[aggregate] += sensitivity**2 * square
@@ -213,19 +216,50 @@ def _add_bin_errors(
 def _compute_sum_drift(
     request: Request, cell: FittedCell, table: np.ndarray, item: Record, means: np.ndarray, index: int, risk: float
 ) -> float:
-    """Return the squared bias per row if one value holds the whole change of the cut bins' sum from all time.
+    """Return the squared bias per row of dividing the cut bins' sum as over all time.
 
-    `item` is the OVERALL of filter `index` - 1, and `risk` the mean s * (1 - s) of its cut bins. A change that all the
-    key's rows share, as an offset or as a factor, is divided like the rows.
+    `item` is the OVERALL of filter `index` - 1, and `risk` the mean s * (1 - s) of its cut bins. A change that the
+    other bins share, as an offset or as a factor, is no error.
     """
-    edge, change = means[COUNTS, index, EDGE], means[SERIES, index, EDGE]
-    offset = edge * (means[SERIES, 0, SUM] - item.key_mean)
-    scaled = select_values(abs(item.key_mean) > 0, offset * item.edge_total / (item.edges[0] * item.key_mean), 0)
+    cut_share, change = means[COUNTS, index, EDGE] / risk, means[SERIES, index, EDGE]
+    cut_mean = item.cut_total / (item.cut_count + TINY)
+    other_change = means[SERIES, 0, SUM] - item.key_mean - _MAX_CUT_SHARE * change
+    offset = cut_share * other_change / (1 - _MAX_CUT_SHARE * min(cut_share, 1))
+    scaled = cut_mean * _divide_safely(offset, item.key_mean)
     excess = max(change - max(offset, scaled, 0), min(offset, scaled, 0) - change, 0)
-    row_variance = table[0, SQUARE] - table[0, SUM] ** 2
-    noise = request.cluster_sizes[request.filters.columns[0]] * abs(row_variance) * edge * risk / cell.row_count
-    square = max(excess**2 - SIGNIFICANT_CHI_SQUARE * noise, 0) / risk
+    row_variance = abs(table[0, SQUARE] - table[0, SUM] ** 2)
+    noise = request.cluster_sizes[request.filters.columns[0]] * row_variance * cut_share / cell.row_count
+    # One value may hold the whole change. If one side of the cut has an excess over all time, that is likely its.
+    square = max(excess**2 - SIGNIFICANT_CHI_SQUARE * noise, 0)
+    is_discrete = request.filters.is_discrete[index - 1] > 0
+    max_excess = item.cut_excess + is_discrete * item.profile_edge * abs(cut_mean)  # The profile may not resolve it.
+    concentrated = min(square, (max_excess / cell.row_count) ** 2)
+    if is_discrete:  # An excess at another time is missing from this one.
+        concentrated = max(concentrated, min(change**2 - noise, (item.cut_excess / cell.key_row_count) ** 2))
+    step = means[COUNTS, index, EDGE] * _compare_sides(cell, item, means, index, cut_mean)
+    square = max(risk * square, WORST_CASE_DEVIATION**2 * max(concentrated, step**2))
     return select_values(item.edges[0] > 0, request.constants.sum_drift**2 * square, 0)
+
+
+@compile_inline
+def _divide_safely(dividend: float, divisor: float) -> float:
+    return dividend * divisor / (divisor**2 + TINY)
+
+
+@compile_inline
+def _compare_sides(cell: FittedCell, item: Record, means: np.ndarray, index: int, cut_mean: float) -> float:
+    """Return how differently the means of a filter's passing and failing rows have changed from all time.
+
+    The difference may be a step at the bound, where the mean is `cut_mean`.
+    """
+    share, total, edge = means[SERIES, index, COUNT], means[SERIES, index, SUM], means[COUNTS, index, EDGE] + TINY
+    passing_mean = item.passing[SUM] / (item.passing[COUNT] + TINY)
+    failing_count = max(cell.key_row_count - item.passing[COUNT], item.edges[0], TINY)
+    failing_mean = (item.key_mean * cell.key_row_count - item.passing[SUM]) / failing_count
+    passing_change = (total - share * passing_mean) / max(share, edge)
+    failing_change = (means[SERIES, 0, SUM] - total - (1 - share) * failing_mean) / max(1 - share, edge)
+    factor = _divide_safely(passing_change, passing_mean) - _divide_safely(failing_change, failing_mean)
+    return min(abs(passing_change - failing_change), abs(factor * cut_mean))
 
 
 @compile_inline

@@ -22,7 +22,7 @@ from draftmark.model.simd.reductions import add_float16_rows
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
 # rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s. In SERIES,
-# EDGE has the same with the bin's sum, less that at its mean of all time, in place of n.
+# EDGE has the sum of the cut bins, less that at their means of all time.
 CERTAIN, CUT, EDGE = 1, 2, 3
 
 _NEIGHBOR_WEIGHT = 0.2
@@ -38,8 +38,9 @@ OVERALL = np.dtype(
         ("edges", "f8", 3),  # Of n * s * (1 - s), over coarse bins.
         ("uncertain", "f8", 3),  # Of the standard deviation of the passing rows, over the key's finest bins.
         ("cut_count", "f8"),  # The rows of the cut coarse bins.
-        ("edge_total", "f8"),  # As edges[0], with each bin times the key's sum per row in it.
-        ("key_mean", "f8"),  # The key's sum per row. It and `edge_total` are 0 without sums or time buckets.
+        ("cut_total", "f8"),  # Their sum. It and the next two need sums and time buckets.
+        ("cut_excess", "f8"),  # The distances of their passing sums from those at each bin's mean.
+        ("key_mean", "f8"),  # The key's sum per row.
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
@@ -88,7 +89,8 @@ def read_marginals(
             _add_powers(item.edges, edge, first_bin.offset)
             item.cut_count += sums[1, COUNT] * (edge > 0)
             item.drift_count += edge * first_bin.drift
-            item.edge_total += has_buckets * edge * sums[1, SUM] / sums[1, COUNT]
+            item.cut_total += sums[1, SUM] * (edge > 0)
+            item.cut_excess += abs(sums[0, SUM] - sums[0, COUNT] * sums[1, SUM] / sums[1, COUNT]) * (edge > 0)
             is_cut = item.max_failing_count > failing_count
             if has_buckets and sums[0, COUNT]:
                 _add_slots(request, tier, key, index, (slot, next_slot - slot), is_cut, moment_count, sums, tables)
@@ -166,7 +168,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 def clear_overall(overall: Record) -> None:
     overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = overall.cut_count = 0
     overall.max_passing_count = overall.max_failing_count = overall.valid_deviation = 0
-    overall.edge_total = overall.key_mean = overall.excess = overall.excess_rows = 0
+    overall.cut_total = overall.cut_excess = overall.key_mean = overall.excess = overall.excess_rows = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
 
@@ -229,9 +231,9 @@ def _add_slots(
         source = values[locate_values(tier, SERIES, key, weight, slot) + first :]
         add_float16_rows(table[moment][first:stop], ratio * scales[weight], source, *rows)
         if moment == SUM and share < 1:
-            risk, counts = share * (1 - share), values[locate_values(tier, SERIES, key, 0, slot) + first :]
-            add_float16_rows(table[EDGE][first:stop], risk * scales[weight], source, *rows)
-            add_float16_rows(table[EDGE][first:stop], -risk * total / sums[1, COUNT] * scale, counts, *rows)
+            counts = values[locate_values(tier, SERIES, key, 0, slot) + first :]
+            add_float16_rows(table[EDGE][first:stop], np.float64(scales[weight]), source, *rows)
+            add_float16_rows(table[EDGE][first:stop], -total / sums[1, COUNT] * scale, counts, *rows)
 
 
 @compile_inline

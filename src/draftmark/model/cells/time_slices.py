@@ -42,6 +42,7 @@ MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the m
 _MAX_TARGETED_BUCKET_COUNT = 4
 SIGNIFICANT_CHI_SQUARE, _SPIKE_CHI_SQUARE = 4, 6  # The second is beyond the first.
 _MIN_NEIGHBOR_SHARE = 0.25  # Of a bucket's rows.
+_STEP_FACTOR = 1.3  # Times the constant `trend`, it is the deviation of a worst case: a step at the cut.
 _FLOAT32_ERROR = 3e-7
 
 
@@ -143,7 +144,9 @@ def _compute_trend_variance(
     # A bound of periodic times is often the start of a shift: a step at the cut, which errs alike in every period.
     groups = request.time_groups
     edge = 2 * min(share, 1 - share) if groups.is_periodic else share * (1 - share)
-    trend = request.constants.trend**2 * groups.period_count * min(edge**2 * square, limit)
+    step = min(_measure_step(sums, counts, bucket) ** 2, 4 * square)  # It is at most the sum of both differences.
+    step = max(_STEP_FACTOR**2 * step, square)
+    trend = request.constants.trend**2 * groups.period_count * min(edge**2 * step, limit)
     square = min(square, 16 * limit)  # No part of a bucket has more rows than the whole.
     is_short, is_spike = length <= _MAX_TARGETED_BUCKET_COUNT, square > _SPIKE_CHI_SQUARE * min_noise
     if request.is_targeted and request.grouped_time_share * len(sums) <= _MAX_TARGETED_BUCKET_COUNT:
@@ -153,6 +156,21 @@ def _compute_trend_variance(
         spike_share = request.constants.spike**2 * (1 - share) * select_values(is_short, 1, share)
         trend = max(trend, spike_share * min(spike, square))
     return count**2 * trend
+
+
+@compile_inline
+def _measure_step(sums: np.ndarray, counts: np.ndarray, bucket: int) -> float:
+    """Return the difference between the means of a bucket's two neighbors, less what their own slopes explain."""
+    difference = slopes = convert_like(0.0, widen_value(counts[bucket]))
+    slope_count = 0
+    for direction in range(-1, 2 if 0 < bucket < len(sums) - 1 else -1, 2):
+        neighbor, outer = bucket + direction, bucket + 2 * direction
+        mean = widen_value(sums[neighbor]) / (widen_value(counts[neighbor]) + TINY)
+        difference += direction * mean
+        if 0 <= outer < len(sums):
+            slopes += abs(widen_value(sums[outer]) / (widen_value(counts[outer]) + TINY) - mean)
+            slope_count += 1
+    return max(abs(difference) - slopes * (2 / max(slope_count, 1)), 0)
 
 
 @compile_inline

@@ -15,6 +15,7 @@ _COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.22, 0.52, 0.14
 _MIN_BUCKET_ROW_COUNT = 700  # Finer time buckets cost a query more than they gain.
 _MIN_SERIES_BUCKET_COUNTS = np.array([1, 8, 28, 70, 160])  # For each level of coarse bins.
 _MIN_TABLE_PROFILE_LEVEL = 4  # All keys divide their cut bins by the table's profile.
+_MIN_TABLE_TOTALS_BUCKET_COUNT = 48  # An incident shows in no error term unless a bucket differs from its neighbors.
 _HISTOGRAM_SHARE = 0.1
 _MIN_SLOTS_TAPER = 0.3
 _MIN_HOST_ROWS_PER_HISTOGRAM_BIN = 8
@@ -147,6 +148,7 @@ def _choose_levels(
     series = np.minimum(_find_levels(time_sizes, _SERIES_SHARE * limits / coarse_counts), finest) * has_sums
     counts = _find_levels(time_sizes, _COUNTS_SHARE * allowances * (2 - has_sums) / coarse_counts).clip(series, finest)
     total_limits = _TOTALS_SHARE * allowances / 2 / structure.encoding.weight_count
+    total_limits = np.maximum(total_limits, _MIN_TABLE_TOTALS_BUCKET_COUNT * is_table)
     totals = _find_levels(time_sizes, total_limits).clip(counts, finest + 1)
     arrival_limits = np.maximum(_ARRIVALS_SHARE * allowances / 2, np.minimum(np.sqrt(row_counts) / 4, allowances / 8))
     arrivals = _find_levels(time_sizes, arrival_limits).clip(totals, finest + 3)
