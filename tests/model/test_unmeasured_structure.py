@@ -106,7 +106,7 @@ def test_price_change_of_a_class_is_covered_at_its_limit(table):
 
 
 def test_price_rise_within_a_bucket_is_covered(table):
-    table.x, table.budget_bytes, factors = table.x.round(), 200_000, 1 + 0.03 * (table.hours >= 13.5)
+    table.x, table.budget_bytes, factors = table.x.round(), 200_000, 1 + 0.1 * (table.hours >= 13.5)
     table.values = np.exp(table.x * 4 * table.y) * table.random.lognormal(0, 0.1, ROW_COUNT) * factors
     assert_covered(table, [format_query("value", "x = 0", format_hours(13.5, 10.5), key="account")])
 
@@ -121,8 +121,8 @@ def test_price_rise_within_a_bucket_is_covered(table):
 def test_excluded_value_takes_its_incident_along(table, hour_count, excess):
     depots, table.budget_bytes = draw_zipf(table.random, 300, ROW_COUNT), 300_000
     table.other_columns["depot"] = encode_text(depots)
-    table.values += excess * (depots == 60) * (table.hours >= 6) * (table.hours < 6 + hour_count)
-    assert_covered(table, [format_query("value", "depot <> '60'", format_hours(6, hour_count))])
+    table.values += excess * (depots == 60) * (table.hours >= 7) * (table.hours < 7 + hour_count)
+    assert_covered(table, [format_query("value", "depot <> '60'", format_hours(7, hour_count))])
 
 
 def test_table_has_totals_in_time_with_any_budget(table):

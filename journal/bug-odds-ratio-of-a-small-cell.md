@@ -1,0 +1,14 @@
+# A small cell's rows mostly fail a filter that the mixture expects them to pass
+
+**Found by** the accuracy suite, on `ad_bids`, seed 7433, settled on 64 hosts. **It is open.**
+
+**How it showed.** The click rate of audio ads under `fraud_score < 0.5` was 0.0066 [0.0048, 0.0068] for 0.0027. Its numerator was 160 [116, 166] for 65.
+
+**Cause.** Few people click on audio ads, so most of their 166 clicks are bots'. That is an interaction of three columns. The mixture expects 6
+such rows, no sum has them, and the sample has 3. The errors of an odds ratio are proportional to those 6 rows.
+
+**Failed attempts.** Four times the deviation of `key_interaction` gave [107, 166]. Spreading the rows that the mixture passes and the sample
+does not over all cells, as `unexpected_rows` does for the reverse, changed nothing: the query's key is `is_clicked`, and the check omits the key.
+With that change and the keys of `ad_format`, the interval was [0, 166] and held, but nothing tells the query to prefer them.
+
+**Test.** `test_small_cell_whose_rows_mostly_fail_a_rarely_failing_filter_is_covered` in `tests/model/test_unmeasured_structure.py` is expected to fail.
