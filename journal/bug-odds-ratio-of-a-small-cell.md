@@ -9,6 +9,7 @@ such rows, no sum has them, and the sample has 3. The errors of an odds ratio ar
 
 **Failed attempts.** Four times the deviation of `key_interaction` gave [107, 166]. Spreading the rows that the mixture passes and the sample
 does not over all cells, as `unexpected_rows` does for the reverse, changed nothing: the query's key is `is_clicked`, and the check omits the key.
-With that change and the keys of `ad_format`, the interval was [0, 166] and held, but nothing tells the query to prefer them.
+With that change and the keys of `ad_format`, the interval was [0, 166] and held, but nothing tells the query to prefer them. The test of
+each key's sampled interaction, which came later, gives [91, 166].
 
 **Test.** `test_small_cell_whose_rows_mostly_fail_a_rarely_failing_filter_is_covered` in `tests/model/test_unmeasured_structure.py` is expected to fail.

@@ -15,19 +15,52 @@ and settled: 78,000 queries a seed. The fixes were developed on seed 4177, and s
 
 Settled training traffic grew by at most 0.04 points on `freight`, `ad_bids` and `cdn_requests`. CPU was not measured.
 
-## What still fails
+## What failed then
 
 | Seed | Case | Cause |
 |---|---|---|
 | 4177, 5310 | `attack_rare_groups`, own, 1 host: 88 to 95% of the largest cells, off by about 0.3% | A filter rejects new rare lanes, which get the times of their coarse bin in a short range. An expected failure in `tests/model/test_rare_groups.py` shows it. |
 | 4177 | `payments`, ad hoc: one query with gross misses. `cdn_requests`, own: 94.7% of large cells | [Interactions within one key](bug-gross-misses-of-single-keys.md) |
 | 4177 | `attack_incidents`, own, both states: one of 12 queries with large cells misses narrowly | Probably chance: all such cells were covered on seed 5310. |
-| 4177, 5309 | `flights`, own, streaming on 64 hosts: the cancellations of 8 February are 6 [0, 411] for 472 | Not traced |
-| 5309 | `attack_wide` and `shipments_3`, stress, settled on 1 host: 0.27 and 0.12% gross misses | Not traced. The first is one average under three filters, 3.8% off at ±0.9%. |
-| 91 | `ad_bids`, 10M rows, streaming on 64 hosts: 0.11% gross misses in the ad hoc mix, and 0.04% in three mixes | Not traced |
+| 4177, 5309 | `flights`, own, streaming on 64 hosts: the cancellations of 8 February are 6 [0, 411] for 472 | See below |
+| 5309 | `attack_wide` and `shipments_3`, stress, settled on 1 host: 0.27 and 0.12% gross misses | See below. The first is one average under three filters, 3.8% off at ±0.9%. |
+| 91 | `ad_bids`, 10M rows, streaming on 64 hosts: 0.11% gross misses in the ad hoc mix, and 0.04% in three mixes | See below |
 
 ## Older cases that now hold
 
 `payments` (seed 42, streaming, simulated) and `flights` (seed 4) have no gross miss of 10,000+ rows. Point masses, signed sums and short
 incidents of `many_to_many` (seed 3) together cover 99.4%. With a model of 0.5% of the raw bytes, every class of `attack_keys` covers at
 least 96%. Filters that select new rare lanes in ranges of 6 minutes to 80 hours cover 95% on 1 and 64 hosts, without a gross miss.
+
+## Three more seeds
+
+The same survey ran on seeds 6421, 7433 and 8547. Each gross miss that failed a mix was traced, as were those of seeds 5309 and 91. *Old* is the code
+of the first survey, *mid* has the fixes of the first seven causes below, and *new* has all, with the later ones for [sums in cut bins](bug-sums-change-within-a-cut-bin.md) and for values that share a bin. Some runs were stopped early, for lack of time.
+
+| Seed, code | Jobs of 54 | Coverage; of 10,000+ rows | Gross misses | Certified | Refused | Failed combinations |
+|---|---|---|---|---|---|---|
+| 6421, old | 54 | 99.84; 99.66 | 0.003 | 59.7 | 78 | 7 |
+| 6421, old | 40 | 99.83; 99.64 | 0.004 | 58.4 | 78 | 7 |
+| 6421, mid | The same 40 | 99.85; 99.67 | 0.000 | 58.2 | 77 | 1: `flights`, own |
+| 7433, old | 54 | 99.83; 99.67 | 0.001 | 59.3 | 71 | 2: `ad_bids`, own |
+| 8547, mid | 42 | 99.83; 99.65 | 0.000 | 57.8 | 69 | 2: `ad_bids`, ad hoc; `attack_rare_groups`, own (94.4%) |
+| 8547, mid | 4: `freight`, `ad_bids`, `payments` | 99.67; 99.19 | 0.001 | 48.0 | 0 | 1: `ad_bids`, ad hoc |
+| 8547, new | The same 4 | 99.75; 99.46 | 0.000 | 46.9 | 0 | 0 |
+
+No run had a hard miss. The first attempt, on 11 tables of seed 6421, failed: a term for columns that follow time divided 0 by 0, and gave NULL
+sums in up to 3% of a table's large cells. It also did not help the case that it was for, and was removed. Training traffic on `ad_bids`, `freight` and
+`payments` was unchanged to 0.01 points. Query CPU was not measured.
+
+| Case | Cause |
+|---|---|
+| `attack_wide`, 5309 | [The mixture's variance](bug-mixture-variance-too-small.md) |
+| `shipments_3`, 5309; `freight`, 6421 | [Drift within a cut bin](bug-drift-within-a-cut-bin.md), of rows and of sums |
+| `flights`; `shipments_2`, 6421 | [The share of a cut fine bin, and the disregarded sample](bug-cut-fine-bin-of-integers.md) |
+| `ad_bids`, 91 | [Keys without sums](bug-interaction-of-keys-without-sums.md) |
+| `attack_cycles`, 6421 | [A dependence that changes in time](bug-interaction-changes-in-time.md) |
+| `payments`, 6421 | [A small neighboring bucket](bug-small-bucket-hides-a-trend.md) |
+| `ad_bids`, 7433, 1 host | [An auxiliary count](bug-auxiliary-count-moves-an-exact-sum.md) |
+| `ad_bids`, 8547 | [One bucket of totals](bug-window-without-totals-in-time.md) |
+| `ad_bids`, 7433, 64 hosts | [The odds ratio of a small cell](bug-odds-ratio-of-a-small-cell.md). Open. |
+| `flights`, own, 6421, mid | Chance. The blizzard's count now rests on its sampled rows: 83, 81 and 114 on three seeds, where 108 are expected. With nine statements, one narrow miss fails the mix. |
+| `shipments_2` and `shipments_3`, 6421 | A window's late-arriving rows lie at one end of a cut bin of `received_at`: 22,428 [22,109, 22,800] for 23,591. With the new code it is a narrow miss, up to 23,393. |
