@@ -29,4 +29,7 @@ misses by over four half-widths fell from 0.60 to 0.16%. The answers that met `m
 without the affected origin. The same holds by carrier, whose buckets are coarser. The finer totals show the incident, but not whose it is.
 Allowing all of their change to be the excluded value's would widen every hourly answer under such a filter, and was not tried.
 
-**Tests.** The three tests of prices and of an excluded value in `tests/model/test_unmeasured_structure.py`. The brief incident is expected to fail.
+The independent review of answers also excluded one of 900 equally frequent cities on the day of its incident: 23.58 ± 0.14 for 22.69. Probably one coarse
+bin holds nearly all of them, so that its change looks like a common one. No fix was tried.
+
+**Tests.** The three tests of prices and of an excluded value in `tests/model/test_unmeasured_structure.py`. The brief incident and the city are expected to fail.

@@ -138,3 +138,11 @@ def test_small_cell_whose_rows_mostly_fail_a_rarely_failing_filter_is_covered(ta
     table.y = encode_text(table.y < np.where(table.x > 0.98, 0.4, 0.05 * (table.accounts > 0) + 0.002))
     add_distracting_columns(table)
     assert_covered(table, ["SELECT COUNT(*) FROM events WHERE account = 0 AND y = '1' AND x < 0.98"])
+
+
+@pytest.mark.xfail(strict=True, reason="no sum or sampled row shows which value of the bin had the incident")
+def test_excluded_text_among_equally_rare_ones_takes_its_incident_along(table):
+    cities, table.budget_bytes = (3000 * table.x).astype(np.int64), 400_000
+    table.other_columns["city"] = encode_text(cities)
+    table.values += 30 * (cities == 500) * (table.hours // 1 == 17)
+    assert_covered(table, [format_query("value", "city <> '500'", format_hours(17, 1))])
