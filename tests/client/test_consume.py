@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -408,6 +409,18 @@ def test_large_dead_letter_and_dropped_column_do_not_stop_the_consumer(
     produce_ids(writer, table, [1])
     consume_until(lambda position: position.start_offset == 2, dead_letter_topic="bad")
     assert read_ids(client, table) == [1]
+
+
+def test_batch_of_many_records_is_stored_in_a_table_with_many_dropped_columns(client, table):
+    """Its rows exceed MAX_DECODED_BYTES with the dropped columns. A second consumer repeats the batch."""
+    record_count = 270_000
+    client.query(f"DROP TABLE {table}")
+    client.query(f"CREATE TABLE {table} (id BIGINT, {', '.join(f'x{index} BIGINT' for index in range(255))})")
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(client.query, (f"ALTER TABLE {table} DROP COLUMN x{index}" for index in range(224))))
+    for _ in range(2):
+        store_offsets(open_partition(client, table), range(record_count))
+    assert client.query(f"SELECT COUNT(*) FROM {table}", mode="exact").rows[0][0] == record_count
 
 
 def test_avro_floats_and_bytes_are_read_as_in_parquet():

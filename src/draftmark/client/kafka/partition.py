@@ -5,12 +5,14 @@ import time
 from dataclasses import dataclass
 from typing import Any
 
+import pyarrow as pa
 import xxhash
 from confluent_kafka import KafkaError, KafkaException, Producer
 from msgspec.structs import replace
 
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
+from draftmark.client.layouts import PartLayout
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
@@ -145,7 +147,7 @@ class Partition:
                 )
             )
         key = derive_batch_key(self._stream_name, self.position.start_offset)
-        list(self._client.insert_parts(self.schema, tables, key, parallelism=1))
+        self._insert_rows(tables, key)
         if self._dead_letters and causes:
             try:
                 self._dead_letters.send_records([(records[index], cause) for index, cause in causes.items()])
@@ -158,6 +160,15 @@ class Partition:
                     "the bad records of this batch",
                 ) from None
         self._is_batch_stored = True
+
+    def _insert_rows(self, tables: list[pa.Table], key: str) -> None:
+        """The gateway's limit also counts dropped columns, which `schema` omits. Wide parts are always within it."""
+        try:
+            list(self._client.insert_parts(self.schema, tables, key, parallelism=1))
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.LIMIT_EXCEEDED:
+                raise
+            list(self._client.insert_parts(self.schema, tables, key, 1, PartLayout(self.schema, is_wide=True)))
 
     def _check_exclusions(self) -> None:
         """An empty batch records each excluded field that a record has had, for later and other consumers."""
