@@ -36,3 +36,7 @@ After the restore of a later backup, a stream with such an abandoned batch needs
 - `test_ordinary_keys_are_judged_by_the_restore_of_their_own_table` (3)
 - `test_stream_does_not_continue_after_an_unfinished_batch_in_the_lost_ticks_of_a_backup`
 - `test_backup_keeps_the_last_key_of_a_stream_whose_record_is_lost`
+
+An independent test on real clusters repeated keyed batches and `load` through three generations of restores, also from 0.3.0, and
+through two lossy recoveries, and found no row twice. It confirmed two other gaps: [a recovery during a restore](bug-recovery-during-restore.md),
+and [skew between shards](bug-stored-key-before-lost-ticks.md).

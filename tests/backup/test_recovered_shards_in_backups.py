@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from draftmark.backup import restore
+from draftmark.backup.cluster_state import read_issued_tick
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.ingest.writer import BatchWriter
@@ -16,7 +18,7 @@ from draftmark.storage.shard_store import ShardStore
 from tests import waiting
 from tests.backup.harness import Operator, run_before, run_operator
 from tests.backup.test_unfinished_batches import read_costs, write_batch, write_one_piece
-from tests.views.harness import run_scenario, wait_until
+from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
 from tests.views.test_recovered_shards import build_rows, lose_changes, wait_for_complete_view, write_keyed_batch
 from tests.views.test_successors import count_exactly, open_sql_runner
 
@@ -99,6 +101,52 @@ def test_retry_stores_no_row_twice_after_a_recovery_from_a_copy_that_missed_the_
             await assert_refusals(cluster, schema, keys)
             for key in select_key_per_home(cluster._writer, schema, "permanent:new"):
                 await write_keyed_batch(cluster, schema, key)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_restore_does_not_finish_after_a_recovery_loses_its_imported_records(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def import_and_lose_records(*arguments):
+            monkeypatch.undo()
+            async with lose_changes(cluster, [0]):
+                await restore.import_batch_records(*arguments)
+            await wait_for_complete_view(cluster)
+
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        keys = select_key_per_home(cluster._writer, schema) + select_key_per_home(cluster._writer, schema, "ordinary")
+        for key in keys:
+            await write_keyed_batch(cluster, schema, key)
+        async with open_sql_runner(cluster) as run_sql:
+            monkeypatch.setattr(restore, "import_batch_records", import_and_lose_records)
+            with pytest.raises(DraftmarkError, match="shard-0 was recovered"):
+                await replace_table_from_backup(operator := Operator(cluster, run_sql))
+            await operator.restore_backup()
+            schema = await replace_table_from_backup(operator)
+            for key in keys:
+                await write_keyed_batch(cluster, schema, key)
+            assert await count_exactly(run_sql) == 1 + 999 * len(keys)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_backup_keeps_the_key_of_pieces_whose_ticks_precede_the_lost_ticks_of_their_home(tmp_path):
+    """Shard 0 closes a tick 5 s before the other shards do."""
+
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        maps, keys = cluster._writer._get_routing_maps(schema), [f"permanent:{index}" for index in range(100)]
+        key = next(key for key in keys if cluster._writer._locate_home(schema, key, maps)[1] == 0)
+        entry = encode_entry([CloseTick(await read_issued_tick(cluster.context) + 5_000_000)])
+        await ShardClient(cluster.context).call_primary(0, WRITE, WriteRequest(0, memoryview(entry)), TIMEOUT_S)
+        async with lose_changes(cluster, [0]):
+            _, last_tick = await write_keyed_batch(cluster, schema, key)
+            await cluster.acquire_view(last_tick)
+        await wait_for_complete_view(cluster)
+        async with open_sql_runner(cluster) as run_sql:
+            await assert_refusals(cluster, await replace_table_from_backup(Operator(cluster, run_sql)), [key])
 
     run_scenario(tmp_path, scenario)
 

@@ -84,6 +84,7 @@ class BackupRestorer:
             else:
                 self.notices.append(f'table "{schema.name}" was already restored from this backup, and is skipped')
         schemas = [(table.schema, schema) for table, schema in pending]
+        generations = await retry_step(self._read_generations)
         await retry_step(partial(import_batch_records, self._context, self._location, self._index.batch_files, schemas))
         await self._load_rows(pending, report_progress)
         await retry_step(partial(self._check_row_counts, pending))
@@ -95,6 +96,7 @@ class BackupRestorer:
             await retry_step(partial(reopen_batches, self._context, table, schema))
             await retry_step(partial(self._restore_streams, table, schema))
             finished_tick = await retry_step(partial(read_issued_tick, self._context))
+            await self._check_no_recovery(generations)
             await self._commit_change(partial(_plan_rename, table, self._tick, finished_tick))
         for table in self._index.tables:
             for schema in _list_copies(self._catalog, table):
@@ -119,6 +121,17 @@ class BackupRestorer:
         check_table_limit(self._catalog, new_table_count)
         check_user_limit(self._catalog, sum(user.name not in self._catalog.users for user in self._index.users))
         return finished
+
+    async def _read_generations(self) -> dict[int, int]:
+        await (topology := self._context.topology).refresh()
+        return {shard_id: epoch.generation for shard_id, epoch in topology.epochs.items()}
+
+    async def _check_no_recovery(self, generations: Mapping[int, int]) -> None:
+        """`list_affecting_losses` assumes that a recovery before `finished_tick` has lost nothing of this restore."""
+        for shard_id, generation in (await retry_step(self._read_generations)).items():
+            if generation != generations.get(shard_id, 0):
+                message = f"shard-{shard_id} was recovered during the restore, and may have lost restored data"
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; run the command again to resume")
 
     async def _wait_for_next_tick(self) -> int:
         return (await wait_for_view(self._context, await read_issued_tick(self._context) + 1)).tick

@@ -332,7 +332,8 @@ class ShardState(msgspec.Struct):
                 expiry_age_us = self.age_us + BATCH_RETENTION_US
                 if piece.is_key_permanent:
                     expiry_age_us = compute_owner_tag(command.schema.table_id)
-                self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, self.open_tick, expiry_age_us)
+                last_tick = max(self.open_tick, piece.lease_tick)  # The home shard may have closed later ticks.
+                self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, last_tick, expiry_age_us)
                 if piece.stream_key:
                     self._keep_stream_key(command.schema.table_id, piece)
             if self.dropped_pieces.get(key, 0) > command.schema.truncated_tick:
