@@ -13,3 +13,6 @@ itself return either value.
 not at all and up by about 10⁻¹¹. It skips only the cells that change. Totals of other types, and those with at most ten binary places, stay fixed.
 
 **Test.** `tests/sweep/test_float_ties.py`, which also shows that other wrong ranks and comparisons are still reported.
+
+The independent test of this change found it too loose: a tied cell accepted any value, such as rank 99 of four groups. It must now match a
+value that one of the three roundings gives a tied cell of its column. Seeds 8024 and 8107 still pass. That tightening has had no second reader.

@@ -146,3 +146,10 @@ def test_excluded_text_among_equally_rare_ones_takes_its_incident_along(table):
     table.other_columns["city"] = encode_text(cities)
     table.values += 30 * (cities == 500) * (table.hours // 1 == 17)
     assert_covered(table, [format_query("value", "city <> '500'", format_hours(17, 1))])
+
+
+@pytest.mark.xfail(strict=True, reason="the sample's residual is under four standard errors")
+def test_numbers_of_one_bin_that_replace_each_other_are_covered(table):
+    table.x = np.where(table.noise < 0.01, 30 + (table.hours < 12), np.floor(100 * table.x))
+    table.budget_bytes = 300_000
+    assert_covered(table, [sql for value in (30, 31) for sql in table.format_periods(f"x = {value}", 6, None)])

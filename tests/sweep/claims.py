@@ -57,10 +57,25 @@ def find_wrong_selection(query, listed_keys, true_rows):
     return None
 
 
+def list_tied_values(name, tolerance, true_rows, tied_rows):
+    """Return by key the true values of each tied cell of the column `name`: its own, and those of the other tied cells.
+
+    Three roundings do not give each of several tied groups each of their ranks.
+    """
+    values = {key: [each[key][name] for each in (true_rows, *tied_rows) if key in each] for key in true_rows}
+    tied_keys = [
+        key
+        for key, (truth, *others) in values.items()
+        if any(find_false_claim((other,) * 3, truth, "", False, tolerance) for other in others)
+    ]
+    all_values = list(dict.fromkeys(value for key in tied_keys for value in values[key]))
+    return {key: values[key] + all_values for key in tied_keys}
+
+
 def find_false_claims(query, answer, exact_table, tied_rows=()):
     """Return an example of each kind of false claim. `exact_table` has the groups before HAVING and LIMIT.
 
-    `tied_rows` are from `list_tied_rows`. A cell that they change by more than its tolerance has no true value.
+    `tied_rows` are from `list_tied_rows`. A cell that they change by more than its tolerance has several true values.
     """
     rows, true_rows, examples = index_rows(answer.table), index_rows(exact_table), {}
     is_certified = answer.max_relative_error <= MAX_ERROR
@@ -75,6 +90,10 @@ def find_false_claims(query, answer, exact_table, tied_rows=()):
     claims = ["sum"] * len(names) if query.outer_query else [aggregate.claim for aggregate in query.aggregates]
     is_spread = "STDDEV" in query.sql or "VAR_POP" in query.sql
     tolerances = [1e-5 if is_spread or answer.table[name].type == pa.float32() else 1e-8 for name in names]
+    tied_values = {
+        name: list_tied_values(name, tolerance, true_rows, tied_rows)
+        for name, tolerance in zip(names, tolerances, strict=True)
+    }
     for key, row in rows.items():
         if key not in true_rows:
             if is_certified or not row.get("may_be_empty"):
@@ -82,9 +101,9 @@ def find_false_claims(query, answer, exact_table, tied_rows=()):
             continue
         for name, claim, tolerance in zip(names, claims, tolerances, strict=True):
             cell, truth = (row[name], row[f"{name}_low"], row[f"{name}_high"]), true_rows[key][name]
-            other_truths = [each[key][name] for each in tied_rows if key in each]
-            if any(find_false_claim((other,) * 3, truth, "", False, tolerance) for other in other_truths):
-                continue
-            if kind := find_false_claim(cell, truth, claim, is_certified, tolerance):
+            truths = tied_values[name].get(key, [truth])
+            kinds = [find_false_claim(cell, each, claim, is_certified, tolerance) for each in truths]
+            if all(kinds):
+                kind = kinds[0]
                 examples[kind] = f"{name} of {key} is {cell[0]} [{cell[1]}, {cell[2]}] for {truth}"
     return examples

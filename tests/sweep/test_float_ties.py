@@ -1,4 +1,4 @@
-"""The sweep skips the cells that the order of adding floats decides, and no others."""
+"""The sweep accepts either result where the order of adding floats decides a cell, and nothing else."""
 
 import dataclasses
 
@@ -40,6 +40,7 @@ def test_either_order_of_tied_totals_is_accepted(aggregate, key, values):
     ("aggregate", "key", "value"),
     [
         ("rank() OVER (ORDER BY AVG(x))", 3, 3),
+        ("rank() OVER (ORDER BY AVG(x))", 0, 99),
         ("AVG(x) > 0.5", 3, True),
         ("AVG(x) > 0.0999999", 0, False),
         ("AVG(x)", 0, 0.1001),
@@ -48,3 +49,7 @@ def test_either_order_of_tied_totals_is_accepted(aggregate, key, values):
 )
 def test_other_wrong_values_are_reported(aggregate, key, value):
     assert find_claims_about(aggregate, key, value) == ["zero-width miss"]
+
+
+def test_certain_null_in_a_tied_cell_is_reported():
+    assert find_claims_about("rank() OVER (ORDER BY AVG(x))", 0, None) == ["certain NULL has a value"]
