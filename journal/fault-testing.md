@@ -230,3 +230,7 @@ With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended
 | The same | 9875be5 | 8 | Clean; 6.5 s |
 | Seed 1910 | 3a8ce08 | 54 | **`progress`**, in `cut-node-controller`: [a refused `as_of`](bug-returning-shard-refuses-as-of.md), and no stall |
 | Seed 1911 | 08f0e76 | 54 | Clean; 4.6 s under cuts, and 6.5 s in `kill-controller` and `rolling-restart` |
+| Seed 1910 | 8802aa2 | 54 | Clean; 4.3 s under cuts |
+| Seed 2117, on shared cores | About ca2aee2 | 9 | **`idempotency`, `unexpected_rows`, `retention`**: a [new fix](bug-retry-acknowledges-expired-rows.md) let a resend revive expired rows, and others expired late. 88507c8 and 3ae59de fix both. |
+| Seeds 2117 and 2118, on shared cores | About 3ae59de | 2 each | Clean |
+| Seed 2117, on shared cores | About 3ae59de | 9 | **`retention`**, by 2.5 s: [open](bug-retention-waits-for-lagging-shard.md). A time limit cut its last phase, so its two `progress` violations are inconclusive. |
