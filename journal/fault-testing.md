@@ -234,3 +234,4 @@ With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended
 | Seed 2117, on shared cores | About ca2aee2 | 9 | **`idempotency`, `unexpected_rows`, `retention`**: a [new fix](bug-retry-acknowledges-expired-rows.md) let a resend revive expired rows, and others expired late. 88507c8 and 3ae59de fix both. |
 | Seeds 2117 and 2118, on shared cores | About 3ae59de | 2 each | Clean |
 | Seed 2117, on shared cores | About 3ae59de | 9 | **`retention`**, by 2.5 s: [open](bug-retention-waits-for-lagging-shard.md). A time limit cut its last phase, so its two `progress` violations are inconclusive. |
+| Seed 1911 | c292406 | 54 | **`progress`**, in `cut-coordinator-gateway-one-way` and `cut-node-controller-one-way`: exact queries failed or timed out, and visibility took 15.1 s. No safety rule was violated. Both fell within three minutes in which two test suites used the host's other cores and its disk, and in which the other faults were slow too. That this was the cause is not shown. |
