@@ -32,10 +32,11 @@ stamped in the moment of a shard's return can expire early by the length of that
 An independent test on clusters with paused and killed nodes found no wrong answer in 1,114 scans.
 
 The fault test (seed 2117) then found rows 8 s overdue after an outage in which their table got no rows on other shards. Only the end of a model could become the
-retained tick, so they aged from the shard's return. The controller now remembers the ticks that it issues while a shard lags, and those serve too, in steps
-of an eighth of the retention. A computed tick would cause [early deletions](bug-retention-after-outage.md). After a change of controller, such rows age from the
-new term's first tick of that outage, or from its end. `test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows it; its case with a new term
-is expected to fail, as the ticks are not stored.
+retained tick, so they aged from the shard's return. The ticks that are issued while a shard lags now serve too. A computed tick would cause
+[early deletions](bug-retention-after-outage.md). At first they were only in the controller's memory, so after a failover such rows aged from the new term.
+They are now in the clock record, which is written with the tick, and are thinned to 1/32 of their age. The manifest was rejected for this, as an idle cluster
+with full disks could then not publish. During an outage, that record of a few kilobytes is written once a second.
+`test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows both cases.
 
 **Open.** A returned shard's old rows leave only once their model is retrained. When the fault test paused every process for 12 s just after a return, the
 next watermark still had rows of 29 s under a retention of 20 s, and the one 2.5 s later did not. Dropping the model at once would refuse the table's model queries

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.controller import deltas, retention, table_updater, training
+from draftmark.controller.clock import ClockRecord
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
@@ -181,13 +182,8 @@ def test_rows_from_around_a_shard_outage_expire_on_time(tmp_path, monkeypatch, d
     run_scenario(tmp_path, scenario)
 
 
-NEW_TERM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new controller lacks the outage's ticks")
-
-
-@pytest.mark.parametrize(
-    ("does_shard_return_first", "has_new_term"),
-    [(False, False), (True, False), pytest.param(False, True, marks=NEW_TERM)],
-)
+@pytest.mark.parametrize("does_shard_return_first", [False, True])
+@pytest.mark.parametrize("has_new_term", [False, True])
 def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(
     tmp_path, monkeypatch, does_shard_return_first, has_new_term
 ):
@@ -225,6 +221,16 @@ def test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others(
         await wait_for_row_count(cluster.views, schema, 7)
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_lag_ticks_stay_few_and_close_enough_for_every_retention():
+    record, end_tick = ClockRecord(), 20_000 * 10**6
+    for tick in range(10**6, end_tick + 1, 500_000):
+        record = record.add_lag_tick(tick)
+    assert len(record.lag_ticks) < 400
+    for age_us in range(0, end_tick - 10**6, 7_300_000):
+        assert 0 <= end_tick - age_us - record.find_lag_tick(end_tick - age_us) <= max(age_us / 32, 10**6)
+    assert record.find_lag_tick(10**6 - 1) == 0
 
 
 def test_batch_of_a_table_with_a_retention_is_finished_before_its_acknowledgement(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ is recorded as a jump, which does not count toward retention. Ticks that advance
 """
 
 import asyncio
+import bisect
 import itertools
 import logging
 import sys
@@ -31,6 +32,8 @@ CLOCK_KEY = "clock"  # ClockRecord. It is written atomically with the tick that 
 _TOLERANCE_US = 2_000_000
 _MAX_JUMP_COUNT = 1000
 _MAX_GAP_COUNT = 200
+_MIN_LAG_TICK_INTERVAL_US = 1_000_000
+LAG_TICKS_PER_AGE = 32  # Thinning leaves the lag ticks of an outage at most this fraction of their age apart.
 _SAMPLE_NODE_COUNT = 6
 _SAMPLE_INTERVAL_S = 1.0
 _FIRST_SAMPLE_TIMEOUT_S = 0.1
@@ -60,6 +63,7 @@ class ClockRecord(msgspec.Struct, frozen=True):
     jumps: tuple[TickJump, ...] = ()  # In tick order.
     gaps: tuple[TickGap, ...] = ()  # Disjoint, in tick order.
     confirmed_tick: int | None = None  # The last tick on which two hosts' clocks agreed; None if that is the newest.
+    lag_ticks: tuple[int, ...] = ()  # Issued while a shard lagged. Unlike a computed tick, each bounds arrival times.
 
     def add_jump(self, jump: TickJump) -> "ClockRecord":
         jumps = (*self.jumps, jump)
@@ -80,6 +84,20 @@ class ClockRecord(msgspec.Struct, frozen=True):
             index = min(range(_MAX_GAP_COUNT), key=lambda index: gaps[index + 1].end_tick - gaps[index].start_tick)
             gaps[index : index + 2] = [TickGap(gaps[index].start_tick, gaps[index + 1].end_tick)]
         return msgspec.structs.replace(self, gaps=tuple(gaps))
+
+    def add_lag_tick(self, tick: int) -> "ClockRecord":
+        """Thin out the older ones, so that their count grows with the logarithm of their age."""
+        if self.lag_ticks and tick < self.lag_ticks[-1] + _MIN_LAG_TICK_INTERVAL_US:
+            return self
+        ticks = list(self.lag_ticks[:1])
+        for each, following in itertools.pairwise((*self.lag_ticks[1:], tick)):
+            if (following - ticks[-1]) * LAG_TICKS_PER_AGE > tick - following:
+                ticks.append(each)
+        return msgspec.structs.replace(self, lag_ticks=(*ticks, tick))
+
+    def find_lag_tick(self, max_tick: int) -> int:
+        """Return the last lag tick that is not after `max_tick`, or 0."""
+        return self.lag_ticks[index - 1] if (index := bisect.bisect(self.lag_ticks, max_tick)) else 0
 
     def measure_span_us(self, start_tick: int, end_tick: int) -> int:
         """Return an upper bound of the time between two ticks, which counts half-speed ticks twice."""

@@ -202,6 +202,7 @@ class Publisher:
             filter(None, self._manifest.lagging_shards.values()), default=self._tick or self._issued_tick
         )
         record = record.add_gap(TickGap(covered_tick, tick))
+        record = record.add_lag_tick(self._tick) if self._manifest.lagging_shards else record
         self._cadence.record_issue(tick, now_s)
         clock_writes = {} if record == self._clock.record else {CLOCK_KEY: encode_record(record)}
         await self._write_key(TICK_KEY, encode_record(tick), clock_writes)

@@ -7,14 +7,13 @@ A successor that would keep expired rows in the view after a shard's outage is d
 """
 
 import asyncio
-import bisect
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from draftmark.controller.clock import ClusterClock
+from draftmark.controller.clock import LAG_TICKS_PER_AGE, ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import (
@@ -40,8 +39,6 @@ logger = logging.getLogger(__name__)
 _MAX_KEY_LIMIT_RATIO = 2
 # The default limit follows the controller host's memory. A failover to a similar host must not retrain a table.
 _DEFAULT_KEY_LIMIT_TOLERANCE = 1.1
-_MIN_LAG_TICK_INTERVAL_US = 1_000_000
-_MAX_LAG_TICK_COUNT = 10_000
 
 
 @dataclass(frozen=True)
@@ -51,9 +48,6 @@ class _Pipeline:
     deltas: DeltaScheduler
     trainer: Trainer
     clock: ClusterClock
-    lag_ticks: list[
-        int
-    ]  # Ticks of this term at which a shard lagged. Unlike a computed one, each bounds arrival times.
 
     def advance_view(
         self, schema: TableSchema, table: TableView, job: DeltaJob | None, cut: Cut, max_expiry_tick: int
@@ -66,20 +60,11 @@ class _Pipeline:
         if schema.retention_us is None:
             return table
         tick, step_us = min(self.compute_expiry_tick(schema, cut), max_expiry_tick), _get_step_us(schema)
-        return table.drop_models(tick, cut).drop_lagging_rows(self._find_lag_tick(tick), cut, step_us)
+        return table.drop_models(tick, cut).drop_lagging_rows(self.clock.record.find_lag_tick(tick), cut, step_us)
 
     def find_overdue_tick(self, schema: TableSchema, table: TableView, cut: Cut) -> int:
         tick = self.compute_expiry_tick(schema, cut)
-        return tick and table.find_overdue_tick(tick, self._find_lag_tick(tick), _get_step_us(schema))
-
-    def record_cut(self, cut: Cut) -> None:
-        if cut.lagging_ticks and cut.tick >= self._find_lag_tick(cut.tick) + _MIN_LAG_TICK_INTERVAL_US:
-            self.lag_ticks.append(cut.tick)
-            if len(self.lag_ticks) > _MAX_LAG_TICK_COUNT:
-                del self.lag_ticks[1::2]
-
-    def _find_lag_tick(self, max_tick: int) -> int:
-        return self.lag_ticks[index - 1] if (index := bisect.bisect(self.lag_ticks, max_tick)) else 0
+        return tick and table.find_overdue_tick(tick, self.clock.record.find_lag_tick(tick), _get_step_us(schema))
 
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
         if not schema.retention_us or schema.is_restoring:
@@ -98,7 +83,9 @@ class _Pipeline:
 
 
 def _get_step_us(schema: TableSchema) -> int:
-    return max((schema.retention_us or 0) // WINDOWS_PER_RETENTION, 1)
+    """Return a window's span, less the interval between lag ticks that are as old as the retention."""
+    retention_us = schema.retention_us or 0
+    return max(retention_us // WINDOWS_PER_RETENTION - retention_us // LAG_TICKS_PER_AGE, 1)
 
 
 def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None]:
@@ -126,7 +113,6 @@ class TableUpdater:
                 DeltaScheduler(context, suspects, expedite_tick),
                 Trainer(context, suspects, is_prefetched, expedite_tick, clock),
                 clock,
-                [],
             )
             for _ in range(2)
         )
@@ -185,7 +171,6 @@ class TableUpdater:
         """
         served_job, successor_job = (each.get(schema.table_id) for each in jobs)
         previous = table
-        self._served.record_cut(cut)
         if table.group_columns is None:
             initial = served_job.request.schema if served_job and not table.coarsening else schema
             table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
