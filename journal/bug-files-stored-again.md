@@ -9,7 +9,7 @@
 | A file of 0.2.0 was stored again if each sampled row had a quoted NULL marker or bytes that are not text | The search compared today's reading of those values | It omits values whose reading has changed. A sampled row without compared values no longer matches every table. | Slightly more files match |
 
 **Open.** Version 0.3.0 made no reservation, and its keys are hashes. `load` therefore also looks up the keys that the file has with its integer
-partition values padded to one to five digits, at four more hashes and lookups per file. Other spellings, such as a date's, cannot
+partition values padded to one to five digits, and its dates with and without hyphens, at up to nine more hashes and lookups per file. Other spellings, such as a fraction's, cannot
 all be enumerated, and are still stored again. `test_partition_value_that_version_0_3_loaded_is_known` has both cases.
 
 **Test.** `test_glob_that_the_shell_expanded_skips_uncommitted_and_empty_files` in `tests/loading/test_paths.py`, and the tests from

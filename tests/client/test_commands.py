@@ -4,6 +4,7 @@ import asyncio
 import gzip
 import json
 import os
+import re
 import subprocess
 import sys
 from datetime import date
@@ -402,14 +403,18 @@ WITHOUT_RESERVATION = pytest.mark.xfail(strict=True, raises=AssertionError, reas
         ("BIGINT", ("01", "1"), 1),
         ("BIGINT", ("1", "001"), 1),
         ("TEXT", ("01", "1"), 2),
+        ("DATE", ("20270113", "2027-01-13"), 1),
+        ("DATE", ("2027-01-13", "20270113"), 1),
+        ("DATE", ("20270114", "2027-01-15"), 2),
+        ("TEXT", ("20270113", "2027-01-13"), 2),
         pytest.param("BIGINT", ("", "1"), 2, marks=WITHOUT_RESERVATION),
-        pytest.param("DATE", ("20270113", "2027-01-13"), 1, marks=WITHOUT_RESERVATION),
+        pytest.param("FLOAT8", ("1.50", "1.5"), 1, marks=WITHOUT_RESERVATION),
     ],
 )
 def test_partition_value_that_version_0_3_loaded_is_known(
     run_command, cluster, tmp_path, monkeypatch, type_name, values, row_count
 ):
-    name = f"load_unreserved_{type_name.lower()}_{values[0]}"
+    name = re.sub(r"\W", "_", f"load_unreserved_{type_name.lower()}_{values[0]}")
     run_command("sql", f"CREATE TABLE {name} (x BIGINT, month {type_name})")
     monkeypatch.setattr("draftmark.cli.load.reserve_partitions", lambda *_: None)
     for value in values:

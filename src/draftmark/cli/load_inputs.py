@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+import re
 import shutil
 import tempfile
 from collections.abc import Callable, Collection, Iterator
@@ -27,6 +28,7 @@ from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
 from draftmark.schema import TableSchema
 
 _MAX_PADDED_WIDTH = 5
+_ISO_DATE_PATTERN = re.compile(r"(\d{4})-?(\d\d)-?(\d\d)")
 _ADVICE = {
     ErrorCode.UNKNOWN_COLUMN: "; add it to the table, or pass --exclude-column",
     ErrorCode.IDEMPOTENCY_CONFLICT: (
@@ -46,7 +48,7 @@ class ValidatedFile:
     fingerprint: str
     file_version: tuple[int, int]
     stored_partition_values: list[object]  # Of the columns that directories name, converted and in the table's order.
-    respelled_digests: list[bytes]  # For `partition_values` with other numbers of leading zeros.
+    respelled_digests: list[bytes]  # For `partition_values` in other usual spellings.
 
     @property
     def digest(self) -> bytes:
@@ -228,16 +230,20 @@ def validate_file(name: str, file: InputFile, schema: TableSchema, progress: Pro
 
 
 def _list_respellings(schema: TableSchema, values: PartitionValues) -> set[PartitionValues]:
-    """Return `values` with the integers of integer columns padded to each usual width."""
-    integer_names = [column.name for column in schema.columns if pa.types.is_integer(column.arrow_type)]
-    integers = {
-        name: value.lstrip("0")
-        for name, value in values
-        if value.isdecimal() and any(are_names_alike(name, each) for each in integer_names)
-    }
+    """Return `values` with the integers padded to each usual width, and the dates in both ISO forms."""
+
+    def respell_value(name: str, value: str, width: int, date_separator: str) -> str:
+        types = [column.arrow_type for column in schema.columns if are_names_alike(name, column.name)]
+        if value.isdecimal() and any(map(pa.types.is_integer, types)):
+            return value.lstrip("0").zfill(width)
+        if (date := _ISO_DATE_PATTERN.fullmatch(value)) and any(map(pa.types.is_temporal, types)):
+            return date_separator.join(date.groups())
+        return value
+
     return {
-        frozenset((name, integers[name].zfill(width) if name in integers else value) for name, value in values)
+        frozenset((name, respell_value(name, value, width, date_separator)) for name, value in values)
         for width in range(1, _MAX_PADDED_WIDTH + 1)
+        for date_separator in ("", "-")
     } - {values}
 
 
