@@ -10,16 +10,24 @@ import numpy as np
 from draftmark.model.cells.auxiliary import add_part
 from draftmark.model.cells.constants import ErrorConstants, pack_constants
 from draftmark.model.cells.filters import create_conditions
-from draftmark.model.cells.groups import ScaledMeasure
+from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.cells.parts import Part, add_exact_cells
 from draftmark.model.cells.sampled_patterns import MAX_TESTED_KEY_COUNT
 from draftmark.model.cells.time_groups import CUT_VARIANCE, ROWS, TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.columns import LOWEST_NUMBER
 from draftmark.model.format.bins import RANGE_CUT_COUNT
 from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, TOTALS
+from draftmark.model.pair_totals import count_summed_keys
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.lazy import LazyProperty
+from draftmark.model.query.merged_keys import (
+    FamilyCells,
+    add_groups,
+    add_residual_biases,
+    count_coarse_rows,
+    subtract_other_keys,
+)
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
@@ -29,6 +37,7 @@ from draftmark.model.query.shared_attributes import weigh_shared_families
 from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.query.window_samples import WindowSample, describe_bins, read_bins
+from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.window_model import WindowModel
 from draftmark.query_budget import check_budget
 
@@ -37,6 +46,9 @@ _PERIODIC_EDGE_ERROR = 0.25  # Of the sum of n * s * (1 - s) over the buckets th
 _MIN_MEASURED_BUCKET_COUNT = 8  # With fewer, the rates of the table divide most of a key's rows in a time range.
 _MAX_RARE_SHARE = 0.01  # Of a window's rows.
 _MAX_CUT_SHARE = 0.5  # See `_measure_cut_share`.
+_MIN_MERGED_KEY_COUNT = 4  # The margins of fewer keys' variances cover an error that they share.
+_MIN_SUBTRACTED_SHARE = 0.9  # Of a window's rows. Keys that hold it are estimated as the table less the other keys.
+_MAX_COMPARED_CELL_COUNT = 4_000_000  # Of a whole family.
 _NO_MASK = np.empty((0, 2), np.uint64)
 _NO_KEYS = np.empty(0, np.uint16)
 
@@ -146,6 +158,8 @@ class WindowPlan:
 
     def find_first_assumed_key(self, operand: Operand) -> int | None:
         """Return the key from which on the family has no sums that answer the query, if such a key is selected."""
+        if self._subtracts_other_keys(self.scale_measure(operand)):
+            return None
         tiers = self.family.marginals.tiers
         bucket_counts, has_measure = tiers["bucket_counts"], self.scale_measure(operand).column >= 0
         is_measured, key_count = bucket_counts[:, PROFILE] > 0, 0
@@ -286,9 +300,73 @@ class WindowPlan:
             stop = keys.searchsorted(self.family.exact_totals.shape[1])
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
             part = part._replace(keys=keys[stop:], key_groups=indices[stop:])
-        if len(part.keys):
+        if self._subtracts_other_keys(measure):
+            cells = self._estimate_family(part, measure, constants)
+            subtract_other_keys(cells, self._selected_share, constants)
+            add_groups(cells.selected, groups[indices[0]])
+        elif len(part.keys):
             add_part(model, part, measure, pack_constants(constants), groups)
+            if positions.start in (None, 0):  # The sample tests the assumed keys that follow.
+                self._add_residual_biases(part, measure, constants, groups)
         return uses_sample
+
+    @LazyProperty
+    def _selected_share(self) -> float:
+        row_counts = self.key_table.row_counts
+        return float(row_counts.take(self.keys).sum(dtype=np.float64) / row_counts.sum(dtype=np.float64))
+
+    def _count_coarse_rows(self, measure: ScaledMeasure) -> np.ndarray | None:
+        """As `count_coarse_rows`, or None if no group merges keys in a time range."""
+        names = self.key_table.key_codes.keys()
+        if len(names) != 1 or len(self.keys) < _MIN_MERGED_KEY_COUNT or names <= self.restriction.positions.keys():
+            return None
+        if self._time_groups.is_whole:
+            return None
+        has_measure, has_filters = measure.column >= 0, bool(self.filtered_columns)
+        return count_coarse_rows(self.model.mixture, self.family_index, self._time_groups, has_measure, has_filters)
+
+    def _subtracts_other_keys(self, measure: ScaledMeasure) -> bool:
+        return (
+            self.restriction.positions.keys().isdisjoint(self.key_table.attributes)
+            and (row_counts := self._count_coarse_rows(measure)) is not None
+            and self._selected_share >= _MIN_SUBTRACTED_SHARE
+            and int(np.count_nonzero(row_counts.take(self.keys))) >= _MIN_MERGED_KEY_COUNT
+            and (measure.column < 0 or self._selects_all_unsummed_keys())
+        )
+
+    def _selects_all_unsummed_keys(self) -> bool:
+        first_key = count_summed_keys(self.family)
+        return len(self.keys) - int(self.keys.searchsorted(first_key)) == len(self.key_table.row_counts) - first_key
+
+    def _add_residual_biases(
+        self, part: Part, measure: ScaledMeasure, constants: ErrorConstants, groups: np.ndarray
+    ) -> None:
+        row_counts = self._count_coarse_rows(measure)
+        if row_counts is None or len(row_counts) * groups.shape[1] > _MAX_COMPARED_CELL_COUNT:
+            return
+        own_counts = row_counts.take(part.keys)
+        indices = np.flatnonzero(np.bincount(part.key_groups, own_counts > 0) >= _MIN_MERGED_KEY_COUNT)
+        if len(indices):
+            shares = np.bincount(part.key_groups, own_counts).take(indices) / row_counts.sum()
+            add_residual_biases(self._estimate_family(part, measure, constants), indices, shares, constants, groups)
+
+    def _estimate_family(self, part: Part, measure: ScaledMeasure, constants: ErrorConstants) -> FamilyCells:
+        """Estimate the keys of `part` together, the family's other keys, and the table."""
+        cells = allocate_aligned((len(FamilyCells._fields), 1, len(part.time_groups.sums)), GROUP)
+        other_keys = np.delete(np.arange(len(self.key_table.row_counts), dtype=part.keys.dtype), part.keys)
+        table_part = part._replace(
+            family=0,
+            keys=np.zeros(1, part.keys.dtype),
+            time_groups=self._locate_time_groups(0),
+            shared_weights=part.shared_weights[:0],
+            sampled_keys=_NO_KEYS,
+        )
+        for own, groups in zip((part, part._replace(keys=other_keys), table_part), cells, strict=True):
+            check_budget()
+            if len(own.keys):
+                own = own._replace(key_groups=np.zeros(len(own.keys), part.key_groups.dtype), other_key_count=0)
+                add_part(self.model.packed_mixture, own, measure, pack_constants(constants), groups)
+        return FamilyCells(*cells[:, 0])
 
     def has_sums(self, name: str) -> bool:
         """Return whether the mixture sums the column, and a matching row may have a value in it."""
@@ -328,10 +406,13 @@ class WindowPlan:
 
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
+        return self._locate_time_groups(self.family_index)
+
+    def _locate_time_groups(self, family: int) -> TimeGroups:
         model, segments = self._unthinned_mixture, self.restriction.conjunction.segments
         if self.restriction.covers_time:
             return select_all_time(model)
-        return locate_time_groups(model, self.family_index, segments.ranges, segments.groups, segments.group_count)
+        return locate_time_groups(model, family, segments.ranges, segments.groups, segments.group_count)
 
     def _iterate_parts(self) -> Iterator[tuple[int, WindowFilters]]:
         """Yield each part's digits and filters."""
