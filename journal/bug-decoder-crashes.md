@@ -16,3 +16,6 @@ the other blocks.
 has the times.
 
 **Test.** `tests/loading/test_damaged_input.py`, which also decodes 20,000 mutated bodies in a child process.
+
+**Bounds checks.** At 43fdf67, the tests of `model`, `scan`, `store`, `loading`, `postgres`, `gateway`, `limits`, `sql`, `sweep` and `differential` ran
+with `NUMBA_BOUNDSCHECK=1` on an empty kernel cache: 3,039 passed, and the 9 expected failures failed. Vector intrinsics are not checked by it.
