@@ -137,17 +137,33 @@ def test_hard_limits_of_imputed_pairs_hold(state):
             assert not list_misses(table.model_set, rows, aggregation, 1e12)[0], sql
 
 
-def test_one_small_pair_may_hold_the_whole_excess_of_its_lane():
+@cache
+def train_expensive_pairs(host_count, lane_count=3000, row_count=ROW_COUNT):
+    """Each 50th lane has one pair, with carrier 12 or 62, that costs 100 times its other pairs."""
     random = np.random.default_rng(1)
-    lanes = draw_zipf(random, 3000, ROW_COUNT)
-    carriers = (lanes + random.geometric(0.15, ROW_COUNT)) % 100
+    lanes = draw_zipf(random, lane_count, row_count)
+    carriers = (lanes + random.geometric(0.15, row_count)) % 100
     factors = np.where((lanes % 50 == 0) & (lanes > 0) & (carriers == (lanes + 12) % 100), 100, 1)
-    costs = random.lognormal(4, 0.4, ROW_COUNT) * factors
+    costs = random.lognormal(4, 0.4, row_count) * factors
     columns = {"lane": encode_text(lanes), "carrier": encode_text(carriers), "cost": costs}
     schema, rows = infer_table(columns, "lane", "carrier")
-    table = LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, 1)]))
+    return LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, host_count)]))
+
+
+def test_one_small_pair_may_hold_the_whole_excess_of_its_lane():
+    table = train_expensive_pairs(1)
     misses, _ = find_misses(table, "SELECT lane, SUM(cost) FROM events WHERE carrier IN ('12', '62') GROUP BY 1")
     assert sum(int(key[0]) % 50 == 0 for key, *_ in misses) <= 3  # Of 59 lanes.
+
+
+@pytest.mark.parametrize("sizes", [(1,), (MANY_HOST_COUNT,), (1, 6000, 1_500_000)])
+def test_rejected_pair_may_hold_the_whole_excess_of_its_lane(sizes):
+    """In the largest table, lane 100 has sums by carrier but too few rows to be calibrated."""
+    misses = []
+    for carriers in ("'12'", "'12', '62'", "'1', '2', '12', '51', '52', '62'"):
+        sql = f"SELECT lane, SUM(cost), AVG(cost) FROM events WHERE carrier NOT IN ({carriers}) GROUP BY 1"
+        misses += find_misses(train_expensive_pairs(*sizes), sql)[0]
+    assert len(misses) <= 1
 
 
 @pytest.mark.parametrize("value_share", [0.03, 0.2])

@@ -16,6 +16,7 @@ from draftmark.model.cells.request import Request, SharedErrors
 from draftmark.model.cells.sampled_patterns import count_sampled_subsets
 from draftmark.model.cells.scaling import scale_keys
 from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variance
+from draftmark.model.cells.sparse_measures import correct_sparse_moments
 from draftmark.model.cells.table_trends import compute_table_trends
 from draftmark.model.cells.time_groups import ROWS, TimeGroups, select_all_time
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID
@@ -23,7 +24,7 @@ from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 from draftmark.model.simd.structs import borrow_struct, keep_alive
 
-_CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
+CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
 _MAX_TARGETED_KEY_COUNTS = (8, 128)  # If they are most of the family, and if not.
 _PERSISTENCE = 0.7  # See Request. It is divided among the keys of a group, as far as their errors are independent.
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
@@ -85,6 +86,7 @@ def add_cells(
     # With one filter, the marginals determine the answer, and the mixture only its variance.
     if len(cuts) > 1 and len(model.misfits) > 1:
         second = _integrate_best_tree(model, family.key_misfits, prepared.factors, columns, time_groups, first.tree)
+    correct_sparse_moments(model, part.conditions, filters, (first, second))
     values, passing = first.split_values[0], first.split_values[0][-MOMENT_COUNT:]
     variance, passing_variance = compute_mean_and_variance(values)[1], compute_mean_and_variance(passing)[1]
     trends = compute_table_trends(table.marginals, family.marginals, model.time_grid, filters, time_groups, variance)
@@ -154,7 +156,7 @@ def add_cells(
     request.exact_totals, request.time_groups, request.sampled_subsets = family.exact_totals, time_groups, subsets
     request.shared_errors.misplaced_sum, request.shared_errors.fine_bin_variance = misplaced_sum, fine_bin_variance
     measure_share_errors(request)
-    pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
+    pass_counts = scale_keys(request, part.keys, first, CALIBRATION_LIMITS, part.key_groups, groups)
     positions, deferred_counts, indices = _defer_keys(pass_counts, part.max_deferred_key_count)
     keys, cells = part.keys[: len(pass_counts)], np.zeros((len(positions), groups.shape[1]), GROUP)
     calibrate_keys(request, keys[: len(deferred_counts)], deferred_counts, (first, second), indices, cells)

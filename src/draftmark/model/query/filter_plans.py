@@ -17,6 +17,7 @@ from draftmark.model.query.conjunctions import Conjunction
 from draftmark.model.query.delta_plans import DeltaPlan, plan_run
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.grouping import Grouping, check_group_count
+from draftmark.model.query.key_excesses import add_excess_errors
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.points import Points, concatenate_points
 from draftmark.model.query.pools import DeltaPool, SamplePool, WindowPool
@@ -139,6 +140,8 @@ class FilterPlan:
             delta.add_exact_rows(table, operand, groups)
         if first_assumed_keys:
             self._add_assumed_keys(first_assumed_keys, table, operand, groups, constants, is_selected)
+        if constants.evidence:
+            add_excess_errors(self.mixtures, table, operand, groups)
         rates = [float(window.model.mixture.sample.rate) for window in self.mixtures if window.has_unlocated_rows()]
         if rates and constants.evidence:
             add_sampling_errors(groups[:-1].reshape(-1), 1 / min(rates))

@@ -11,13 +11,13 @@ from draftmark.model.cells.groups import AVG_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
 from draftmark.model.pair_totals import PairTotals, Remainder, count_summed_keys
 from draftmark.model.query.group_ids import IdTable, build_id_table
+from draftmark.model.query.key_excesses import ATTRIBUTION_SHARE
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.model.simd.lanes import TINY
 from draftmark.query_budget import ByteScope, charge_bytes
 
 _MIN_SAMPLE_SIZE = 20  # With fewer sampled rows, a group's own sample does not test its mean.
-_ATTRIBUTION_SHARE = 0.6  # Of a remainder's excess. An interval then spans both none and all of it.
 _LIMIT_DEVIATION_COUNT = 1.9  # At the distance to the farther hard limit over this, an interval reaches both limits.
 _CELL_BYTES = 220  # Of the copies of one GROUP's sums and limits, with the temporary arrays.
 
@@ -45,7 +45,7 @@ class _Margin:
     def measure_errors(self, remainder: Remainder) -> np.ndarray:
         """Return [(rows explained, variance of the fit, variance of attribution, squared rows unexplained), group]."""
         shares = self._counts / (self._counts + self._other_counts + TINY) * remainder.is_fitted.take(self._codes)
-        excesses = _ATTRIBUTION_SHARE * remainder.excesses.take(self._codes) * (self._other_counts > 0)
+        excesses = ATTRIBUTION_SHARE * remainder.excesses.take(self._codes) * (self._other_counts > 0)
         excesses *= np.maximum(shares, 1 - shares)
         fit_variances = shares**2 * remainder.variances.take(self._codes)
         terms = shares * self._counts, fit_variances, excesses**2, (1 - shares) * self._squares
