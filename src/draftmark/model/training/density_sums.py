@@ -17,7 +17,9 @@ _BATCH_SIZE = 256
 class DensitySums(NamedTuple):
     time_counts: np.ndarray  # [component, time bucket]
     histograms: np.ndarray  # [component, histogram bin of any column]
-    products: np.ndarray  # [component, pair of columns]: of the scores, in which NULL is the component's mean.
+    # [component, pair of columns]: of the scores' distances from the host's means, which are 0 for NULL, plus the rows
+    # times the product of the two means with NULL as 0. Those means are additive, unlike the means of the values.
+    products: np.ndarray
 
 
 def allocate_density_sums(structure: Structure, tree: Tree) -> DensitySums:
@@ -31,7 +33,7 @@ def allocate_density_sums(structure: Structure, tree: Tree) -> DensitySums:
 
 @compile_inline
 def _compute_score_moments(layout: HistogramLayout, histogram: np.ndarray, moments: np.ndarray) -> None:
-    """Write to `moments` [(mean, standard deviation), column]."""
+    """Write to `moments` [(mean of the values, standard deviation, mean with NULL as 0), column]."""
     for column in range(len(layout.scores)):
         count, valid_count, total, square = TINY, TINY, 0.0, 0.0
         for index in range(layout.starts[column + 1] - layout.starts[column]):
@@ -41,7 +43,7 @@ def _compute_score_moments(layout: HistogramLayout, histogram: np.ndarray, momen
                 valid_count += bin_count
                 total += bin_count * score
                 square += bin_count * score**2
-        moments[0, column] = total / valid_count
+        moments[0, column], moments[2, column] = total / valid_count, total / count
         moments[1, column] = np.sqrt(abs(square - total**2 / valid_count) / count + 1e-7)
 
 
@@ -64,7 +66,7 @@ def add_density_rows(
     `bins` is the result of `coarsen_bins`.
     """
     size = len(layout.scores)
-    moments, centered = np.empty((2, size)), np.empty((size, _BATCH_SIZE), np.float32)
+    moments, centered = np.empty((3, size)), np.empty((size, _BATCH_SIZE), np.float32)
     counts, scores = np.zeros(layout.scores.shape, np.uint32), np.empty_like(layout.scores)
     for component in np.flatnonzero(np.diff(starts)):
         first, stop = starts[component], starts[component + 1]
@@ -80,7 +82,7 @@ def add_density_rows(
                 scores[column, index] = np.float32(0) if np.isnan(score) else score
         for start in range(first, stop, _BATCH_SIZE):
             rows = order[start : min(start + _BATCH_SIZE, stop)]
-            _add_products(scores, bins, rows, moments[0], centered, sums.products[component])
+            _add_products(scores, bins, rows, moments[2], centered, sums.products[component])
 
 
 @compile_inline
@@ -105,7 +107,7 @@ def _add_products(
     centered: np.ndarray,
     products: np.ndarray,
 ) -> None:
-    """Add the products of the scores of `rows`. `scores` are relative to `means`. `centered` is scratch space."""
+    """Add the products of the centered `scores` of `rows`. `means` count NULL as 0. `centered` is scratch space."""
     pair, padded_count = 0, (len(rows) + 31) & -32  # Whole iterations of the vectorized loop.
     for first in range(len(means)):
         for index in range(len(rows)):
@@ -125,7 +127,7 @@ def exchange_density_sums(
     coder: Coder, layout: HistogramLayout, tree: Tree, time_counts: np.ndarray, rounding_ratio: float, sums: DensitySums
 ) -> None:
     """Exchange `sums` in place. Components go in depth-first order, so the previous ones predict each histogram."""
-    counts, moments = sums.time_counts.sum(1), np.empty((2, len(layout.scores)))
+    counts, moments = sums.time_counts.sum(1), np.empty((3, len(layout.scores)))
     exchange_partition(coder, _COUNT_KIND, counts, time_counts.sum(), np.ones(len(counts)))
     components, recent, stack = np.cumsum(tree.children == 0) - 1, np.zeros(layout.starts[-1]), [np.int64(0)]
     while stack:
@@ -144,7 +146,7 @@ def exchange_density_sums(
             _compute_score_moments(layout, histogram, moments)
             for first in range(len(layout.scores)):
                 for second in range(first):
-                    expected = count * moments[0, first] * moments[0, second]
+                    expected = count * moments[2, first] * moments[2, second]
                     step = np.sqrt(12 * rounding_ratio * count) * moments[1, first] * moments[1, second]
                     context = int(min(moments[1, first], moments[1, second]) < 1e-3)
                     products[pair] = exchange_real(coder, _PRODUCT_KIND, context, products[pair], expected, step)
@@ -153,7 +155,7 @@ def exchange_density_sums(
 
 @compile_kernel
 def _compute_all_score_moments(layout: HistogramLayout, histograms: np.ndarray) -> np.ndarray:
-    moments = np.empty((len(histograms), 2, len(layout.scores)))
+    moments = np.empty((len(histograms), 3, len(layout.scores)))
     for component, histogram in enumerate(histograms):
         _compute_score_moments(layout, histogram, moments[component])
     return moments
@@ -168,9 +170,9 @@ def build_density(layout: HistogramLayout, tree: Tree, sums: DensitySums) -> Den
     left_counts, parent_counts = node_counts[1::2], node_counts[tree.split_nodes]
     left_shares = (left_counts.sum(1) / parent_counts.sum(1)).astype(np.float32)
     excesses = np.vstack([node_counts[0], left_counts - left_shares[:, None] * parent_counts]) / node_counts[0]
-    centers, deviations = _compute_all_score_moments(layout, sums.histograms).transpose(1, 2, 0)
+    centers, deviations, means = _compute_all_score_moments(layout, sums.histograms).transpose(1, 2, 0)
     first, second = np.tril_indices(len(centers), -1)
-    covariances = sums.products.T / counts - centers[first] * centers[second]
+    covariances = sums.products.T / counts - means[first] * means[second]
     correlations = (covariances / (deviations[first] * deviations[second])).clip(-1, 1)
     return Density(
         tree.children,
