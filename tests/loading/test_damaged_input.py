@@ -1,5 +1,6 @@
 """No body crashes the decoders or makes them work without bound. A child process decodes those that might."""
 
+import base64
 import multiprocessing
 import random
 import struct
@@ -8,11 +9,12 @@ from datetime import date, datetime, time
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding import decode_rows
-from draftmark.ingest.decoding.columnar import read_arrow_streams
+from draftmark.ingest.decoding.columnar import read_arrow_streams, read_parquet_body
 from draftmark.ingest.decoding.limits import BudgetExceededError, DecodingBudget, apply_budget
 from draftmark.sql.parsing.parser import parse_statement
 from tests.loading.samples import ARROW, NDJSON, PARQUET, encode_arrow, encode_parquet
@@ -116,3 +118,57 @@ def test_overlapping_views_are_charged_before_their_text_is_validated():
     values = pa.Array.from_buffers(pa.string_view(), 100, [None, pa.py_buffer(view.to_pybytes()[:16] * 100), text])
     with apply_budget(DecodingBudget(1 << 20)), pytest.raises(BudgetExceededError):
         read_arrow_streams(pa.py_buffer(encode_arrow(pa.table({"note": values}))))
+
+
+def share_first_item(message, item_count):
+    """Return `message` with all offsets of its vector of `item_count` tables pointing to the first table."""
+    data = bytearray(message)
+    start = data.index(struct.pack("<I", item_count)) + 4
+    (offset,) = struct.unpack_from("<I", data, start)
+    struct.pack_into(f"<{item_count}I", data, start, *range(offset, offset - 4 * item_count, -4))
+    return bytes(data)
+
+
+def encode_shared_text(location):
+    """Return an Arrow stream of 50 KB that refers 333 times to one text of 20 KB."""
+    text, field = "x" * 20_000, pa.field("n", pa.null())
+    pairs = {"first": text} | dict.fromkeys(map(str, range(332)), "")
+    if location == "message":
+        with pa.ipc.new_stream(sink := pa.BufferOutputStream(), pa.schema([field])) as writer:
+            writer.write_batch(pa.record_batch({"n": pa.nulls(1)}), custom_metadata=pairs)
+        return share_first_item(sink.getvalue(), 333)
+    schemas = {
+        "name": pa.schema([field.with_name(text), *[field] * 332]),
+        "zone": pa.schema([field.with_type(pa.timestamp("s", text)), *[field] * 332]),
+        "child": pa.schema({"n": pa.struct([field.with_name(text), *[field] * 332])}),
+        "field metadata": pa.schema([field.with_metadata(pairs)]),
+        "schema metadata": pa.schema([field], pairs),
+    }
+    return share_first_item(schemas[location].serialize(), 333)
+
+
+@pytest.mark.parametrize("location", ["name", "zone", "child", "field metadata", "schema metadata", "message"])
+def test_shared_text_of_an_arrow_message_is_charged_for_each_reference(location):
+    with apply_budget(DecodingBudget(4 << 20)), pytest.raises(BudgetExceededError):
+        read_arrow_streams(pa.py_buffer(encode_shared_text(location)))
+
+
+def test_arrow_schema_in_a_parquet_footer_is_charged():
+    table, sink = pa.table({"n": [1]}), pa.BufferOutputStream()
+    with pq.ParquetWriter(sink, table.schema, store_schema=False) as writer:
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(encode_shared_text("name"))})
+    with apply_budget(DecodingBudget(4 << 20)), pytest.raises(BudgetExceededError):
+        read_parquet_body(sink.getvalue())
+
+
+def test_parquet_group_name_is_charged_for_each_of_its_columns():
+    schema = pa.schema({"x" * 20_000: pa.struct(dict.fromkeys(map(str, range(333)), pa.int64()))})
+    pq.ParquetWriter(sink := pa.BufferOutputStream(), schema, store_schema=False).close()
+    with apply_budget(DecodingBudget(4 << 20)), pytest.raises(BudgetExceededError):
+        read_parquet_body(sink.getvalue())
+
+
+@pytest.mark.parametrize(("encode", "content_type"), [(encode_arrow, ARROW), (encode_parquet, PARQUET)])
+def test_body_with_too_many_columns_is_refused(encode, content_type):
+    with pytest.raises(DraftmarkError, match="more than 2000 columns"):
+        decode_rows(SCHEMA, encode(pa.table([[1]] * 2001, ["n"] * 2001)), content_type)

@@ -1,14 +1,20 @@
 """Arrow streams and Parquet files. Declared sizes are checked before anything is decompressed."""
 
-import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from draftmark.ingest.decoding.limits import check_decoded_size, check_slow_step, make_input_error, quote_value
+from draftmark.ingest.decoding.arrow_messages import charge_metadata, inspect_message
+from draftmark.ingest.decoding.limits import (
+    SchemaCharge,
+    check_decoded_size,
+    check_slow_step,
+    make_input_error,
+    quote_value,
+)
 from draftmark.ingest.decoding.parquet_pages import ParquetLayout
 
 PANDAS_INDEX_NAME = "__index_level_0__"
@@ -23,18 +29,20 @@ _MIN_DECIMAL_SCALE = -18
 
 def read_arrow_streams(body: pa.Buffer) -> pa.Table:
     """Return the rows of one or more concatenated streams, as a table that refers to `body` without copying it."""
-    source = pa.BufferReader(body)
+    source, data, charge = pa.BufferReader(body), memoryview(body).cast("B"), SchemaCharge()
     tables: list[pa.Table] = []
     size_bytes = read_bytes = message_count = row_count = 0
     while not tables or source.tell() < body.size:
         start = source.tell()
         dictionary_sizes: dict[int, int] = {}
+        charge_metadata(data[start:], charge)
         for message in pa.ipc.MessageReader.open_stream(source):
+            charge_metadata(data[source.tell() :], charge)  # Of the next message.
             message_count += 1
             if message_count > _MAX_INLINE_MESSAGE_COUNT:
                 check_slow_step()
             if message.type in ("record batch", "dictionary"):
-                message_bytes, dictionary_id, is_delta = _inspect_message(message)
+                message_bytes, dictionary_id, is_delta = inspect_message(message)
                 if dictionary_id is None:
                     read_bytes += sum(dictionary_sizes.values())
                 else:
@@ -119,55 +127,9 @@ def _view_as_binary(values: pa.Array) -> pa.Array:
     return values.view(binary_types[values.type]) if values.type in binary_types else values
 
 
-def _inspect_message(message: pa.ipc.Message) -> tuple[int, int | None, bool]:
-    """Return the decompressed size, the dictionary id and the delta flag of a message, which pyarrow does not expose.
-
-    The field indices are those of Message.fbs in the Arrow format. Arrow has already verified the flatbuffer.
-    """
-    metadata = memoryview(message.metadata)
-
-    def follow_offset(position: int) -> int:
-        return position + struct.unpack_from("<I", metadata, position)[0]
-
-    def locate_field(table: int, field_index: int) -> int:
-        vtable = table - struct.unpack_from("<i", metadata, table)[0]
-        entry = 4 + 2 * field_index
-        if table == 0 or entry >= struct.unpack_from("<H", metadata, vtable)[0]:
-            return 0
-        offset = struct.unpack_from("<H", metadata, vtable + entry)[0]
-        return table + offset if offset else 0
-
-    def find_field(table: int, field_index: int) -> int:
-        return follow_offset(position) if (position := locate_field(table, field_index)) else 0
-
-    def read_scalar(table: int, field_index: int, layout: str) -> int:
-        position = locate_field(table, field_index)
-        return struct.unpack_from(layout, metadata, position)[0] if position else 0
-
-    record_batch, dictionary_id, is_delta = find_field(follow_offset(0), 2), None, False
-    if message.type == "dictionary":
-        dictionary_id, is_delta = read_scalar(record_batch, 0, "<q"), read_scalar(record_batch, 2, "B") != 0
-        record_batch = find_field(record_batch, 1)
-    buffers, is_compressed = find_field(record_batch, 2), find_field(record_batch, 3) != 0
-    if not buffers:
-        return 0, dictionary_id, is_delta
-    ranges = struct.unpack_from(f"<{2 * struct.unpack_from('<I', metadata, buffers)[0]}Q", metadata, buffers + 4)
-    if not is_compressed:
-        return sum(ranges[1::2]), dictionary_id, is_delta
-    size_bytes = sum(
-        max(length, struct.unpack_from("<q", message.body, offset)[0])
-        for offset, length in zip(ranges[::2], ranges[1::2], strict=True)
-        if length
-    )
-    return size_bytes, dictionary_id, is_delta
-
-
-def _open_parquet(
-    source: pa.NativeFile, check_size: Callable[[int], None]
-) -> tuple[pyarrow.parquet.ParquetFile, ParquetLayout]:
+def _open_parquet(source: pa.NativeFile, layout: ParquetLayout) -> pyarrow.parquet.ParquetFile:
+    """pyarrow's own column chunk metadata is not used: it aborts the process if it is damaged."""
     metadata = pyarrow.parquet.read_metadata(source)
-    # pyarrow's own column chunk metadata is not used: it aborts the process if it is damaged.
-    layout = ParquetLayout(source, check_size)
     layout.refuse_concatenation(source)
     # Reading text as dictionaries is faster and keeps a long repeated value from expanding. Delta encodings lack that.
     text_paths = [
@@ -177,7 +139,7 @@ def _open_parquet(
         and column.path == column.name
         and index not in layout.delta_text_indices
     ]
-    file = pyarrow.parquet.ParquetFile(
+    return pyarrow.parquet.ParquetFile(
         source,
         metadata=metadata,
         read_dictionary=text_paths,
@@ -185,11 +147,13 @@ def _open_parquet(
         pre_buffer=False,
         page_checksum_verification=True,
     )
-    return file, layout
 
 
 def read_parquet_body(body: pa.Buffer) -> pa.Table:
-    file, layout = _open_parquet(pa.BufferReader(body), check_decoded_size)
+    source = pa.BufferReader(body)
+    layout = ParquetLayout(source, check_decoded_size)
+    layout.charge_schema(SchemaCharge())
+    file = _open_parquet(source, layout)
     _refuse_nested_columns(file.schema_arrow)
     check_decoded_size(0, file.metadata.num_rows)
     max_page_sizes = layout.check_pages(body)
@@ -209,7 +173,7 @@ def read_parquet_body(body: pa.Buffer) -> pa.Table:
 
 
 def read_parquet_file(source: pa.NativeFile) -> Iterator[pa.Table]:
-    file, _ = _open_parquet(source, lambda _: None)
+    file = _open_parquet(source, ParquetLayout(source, lambda _: None))
     if file.metadata.num_rows == 0:
         yield pa.Table.from_batches([], file.schema_arrow)
     for batch in _read_batches(file, _count_batch_rows(file)):

@@ -13,6 +13,8 @@ MAX_BATCH_ROWS = 10_000_000
 MAX_TEXT_BYTES = 65_535
 MAX_INPUT_COLUMNS = 2_000
 
+_SCHEMA_ITEM_BYTES, _SCHEMA_TEXT_COPY_COUNT = 512, 8
+
 
 class DecodingBudget(NamedTuple):
     max_decoded_bytes: int = MAX_DECODED_BYTES
@@ -68,3 +70,21 @@ def check_decoded_size(size_bytes: int, row_count: int = 0) -> None:
         )
     if (budget := _budget.get()) and size_bytes > budget.max_decoded_bytes:
         raise BudgetExceededError
+
+
+class SchemaCharge:
+    """The memory that the schemas and metadata of one body will take, which is limited like that of its rows."""
+
+    def __init__(self) -> None:
+        self._size_bytes = 0
+
+    def add_item(self, text_bytes: int) -> None:
+        """Charge a field or a metadata entry with its texts."""
+        self._size_bytes += _SCHEMA_ITEM_BYTES + _SCHEMA_TEXT_COPY_COUNT * text_bytes
+        check_decoded_size(self._size_bytes)
+
+    @staticmethod
+    def check_field_count(field_count: int) -> None:
+        """Arrow takes quadratic time for fields of one name."""
+        if field_count > MAX_INPUT_COLUMNS:
+            raise make_input_error(f"the input has more than {MAX_INPUT_COLUMNS} columns")

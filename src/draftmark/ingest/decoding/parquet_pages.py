@@ -3,13 +3,16 @@
 Footers and page headers are in Thrift's compact protocol. The field ids are those of parquet.thrift.
 """
 
+import base64
+import binascii
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import pyarrow as pa
 
-from draftmark.ingest.decoding.limits import make_input_error
+from draftmark.ingest.decoding.arrow_messages import charge_metadata
+from draftmark.ingest.decoding.limits import SchemaCharge, make_input_error
 
 _TRUE, _FALSE, _BYTE, _I16, _I32, _I64, _DOUBLE, _BINARY, _LIST, _SET, _MAP, _STRUCT = range(1, 13)
 _INTEGER_BITS = {_I16: 16, _I32: 32, _I64: 64}
@@ -22,6 +25,8 @@ _VALUE_CHARGE_BYTES = 64  # Counts against the size limit, which then also bound
 _ROW_GROUPS, _COLUMNS, _COLUMN_METADATA = (4, _LIST), (1, _LIST), (3, _STRUCT)
 _CHUNK_VALUE_COUNT, _DATA_PAGE_OFFSET, _DICTIONARY_PAGE_OFFSET = (5, _I64), (9, _I64), (11, _I64)
 _CHUNK_SIZE = (7, _I64)
+_SCHEMA, _ELEMENT_NAME, _CHILD_COUNT = (2, _LIST), (4, _BINARY), (5, _I32)
+_KEY_VALUES, _KEY, _VALUE = (5, _LIST), (1, _BINARY), (2, _BINARY)
 _PAGE_TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _PAGE_VALUE_COUNT = (1, _I32), (2, _I32), (3, _I32), (1, _I32)
 _ENCODINGS, _DELTA_TEXT_ENCODINGS = (2, _LIST), {6, 7}  # DELTA_LENGTH_BYTE_ARRAY and DELTA_BYTE_ARRAY.
 _DATA_HEADERS = {0: (5, _STRUCT), 3: (8, _STRUCT)}  # By page type: DATA_PAGE and DATA_PAGE_V2.
@@ -43,20 +48,36 @@ class ParquetLayout:
     """The column chunks of a file. `check_size` receives a running total, and may raise."""
 
     def __init__(self, source: pa.NativeFile, check_size: Callable[[int], None]) -> None:
-        """`source` has a footer that pyarrow has accepted."""
         footer_end = source.size() - 8
+        if footer_end < 0 or source.read_at(4, footer_end + 4) != b"PAR1":
+            raise make_input_error("the input is not valid Parquet: it is truncated, encrypted or of another format")
         footer_bytes = int.from_bytes(source.read_at(4, footer_end), "little")
         self._footer_start = footer_end - footer_bytes
-        self._reader = _ThriftReader(source.read_at(footer_bytes, self._footer_start), check_size)
         with _refuse_damage():
+            if self._footer_start < 0:
+                raise _ThriftError
+            self._reader = _ThriftReader(source.read_at(footer_bytes, self._footer_start), check_size)
+            self._footer = self._reader.read_struct()
             self._chunks = [
                 (column_index, chunk[_COLUMN_METADATA])
-                for row_group in self._reader.read_struct()[_ROW_GROUPS]
+                for row_group in self._footer[_ROW_GROUPS]
                 for column_index, chunk in enumerate(row_group[_COLUMNS])
             ]
             self.delta_text_indices = {
                 column_index for column_index, chunk in self._chunks if _DELTA_TEXT_ENCODINGS & set(chunk[_ENCODINGS])
             }
+
+    def charge_schema(self, charge: SchemaCharge) -> None:
+        """Call this before pyarrow reads the footer. It copies the names of a column's ancestors into its path."""
+        with _refuse_damage():
+            elements = self._footer[_SCHEMA]
+            charge.check_field_count(len(elements) - 1)
+            group_name_bytes = sum(len(each[_ELEMENT_NAME]) for each in elements if each.get(_CHILD_COUNT))
+            for element in elements:
+                charge.add_item(group_name_bytes + len(element[_ELEMENT_NAME]))
+            for pair in self._footer.get(_KEY_VALUES, ()):
+                if pair[_KEY] == b"ARROW:schema":  # Some writers omit the padding.
+                    charge_metadata(memoryview(base64.b64decode(bytes(pair.get(_VALUE, b"")) + b"==")), charge)
 
     def refuse_concatenation(self, source: pa.NativeFile) -> None:
         """The last footer of concatenated files describes one file's rows, at the offsets of the first file."""
@@ -103,7 +124,7 @@ def _get_chunk_start(chunk: _Struct) -> int:
 def _refuse_damage() -> Iterator[None]:
     try:
         yield
-    except (LookupError, _ThriftError):
+    except (LookupError, binascii.Error, _ThriftError):
         raise make_input_error("the input is not valid Parquet: its footer or a page header is damaged") from None
 
 
@@ -112,7 +133,7 @@ class _ThriftError(Exception):
 
 
 class _ThriftReader:
-    """Reads integers, lists and structs, and skips other values. Raises IndexError at the end of `data`."""
+    """Reads integers, binary values, lists and structs, and skips others. Raises IndexError at the end of `data`."""
 
     def __init__(self, data: bytes, check_size: Callable[[int], None]) -> None:
         self.data = memoryview(data).cast("B")
@@ -162,7 +183,7 @@ class _ThriftReader:
         if value_type in (_TRUE, _FALSE, _BYTE, _DOUBLE, _BINARY):
             size_bytes = self._read_varint() if value_type == _BINARY else 8 if value_type == _DOUBLE else 1
             self.position += size_bytes
-            return None
+            return self.data[self.position - size_bytes : self.position] if value_type == _BINARY else None
         if len(path) >= _MAX_DEPTH or value_type not in (_STRUCT, _LIST, _SET):
             raise _ThriftError
         if value_type == _STRUCT:
