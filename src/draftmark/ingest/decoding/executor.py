@@ -1,17 +1,18 @@
 """Chooses the thread that decodes a request body. journal/ingest-throughput.md has the measurements."""
 
-import asyncio
+import contextvars
+import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
 import pyarrow as pa
 
-from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.fair_share import FairExecutor
 from draftmark.ingest import upload_queue
 from draftmark.ingest.decoding.body import decode_rows
 from draftmark.ingest.decoding.limits import BudgetExceededError, DecodingBudget, apply_budget
+from draftmark.query_budget import QueryBudget
 from draftmark.schema import TableSchema
 
 # Either takes up to 4 ms. On another thread, each of some thirty Arrow calls would also wait for the GIL.
@@ -23,18 +24,19 @@ _MAX_SMALL_BODY_BYTES = 512 << 10
 _MAX_CONCURRENT_EXPANSION = 5
 MIN_CONCURRENT_DECODED_BYTES = 32 << 20
 _MAX_CONCURRENT_DECODED_BYTES = 256 << 20
+_MAX_WAITING_BODY_COUNT = 4096  # Per user. The limit on batches in flight admits no more.
 
 
 class BodyDecoder:
     def __init__(self) -> None:
         # Several threads would spend more time contending for the GIL than decoding small bodies.
-        self._small_executor = ThreadPoolExecutor(1, "decode-small")
-        self._concurrent_executor = ThreadPoolExecutor(4, "decode")
-        self._exclusive_executor = ThreadPoolExecutor(1, "decode-exclusive")
+        self._small_executor = _DecodingThreads(1, "decode-small")
+        self._concurrent_executor = _DecodingThreads(4, "decode")
+        self._exclusive_executor = _DecodingThreads(1, "decode-exclusive", is_fair=False)
 
     def close(self) -> None:
         for executor in (self._small_executor, self._concurrent_executor, self._exclusive_executor):
-            executor.shutdown(wait=False, cancel_futures=True)
+            executor.close()
 
     async def decode_body(
         self,
@@ -43,6 +45,7 @@ class BodyDecoder:
         content_type: str,
         content_encoding: str | None,
         omissions: set[str],
+        user_name: str = "",
     ) -> pa.Table:
         """Return `decode_rows` of the concatenated `chunks`, which replace the items of that list."""
 
@@ -61,22 +64,23 @@ class BodyDecoder:
             executor = self._small_executor if size_bytes <= _MAX_SMALL_BODY_BYTES else self._concurrent_executor
             expanded_bytes = max(_MAX_CONCURRENT_EXPANSION * size_bytes, MIN_CONCURRENT_DECODED_BYTES)
             budget = DecodingBudget(min(expanded_bytes, _MAX_CONCURRENT_DECODED_BYTES))
-            rows = await _decode_in_thread(executor, partial(decode_chunks, budget))
+            rows = await executor.run_decoding(partial(decode_chunks, budget), user_name)
         if rows is None:
-            rows = await _decode_in_thread(self._exclusive_executor, partial(decode_chunks, DecodingBudget()))
+            rows = await self._exclusive_executor.run_decoding(partial(decode_chunks, DecodingBudget()), user_name)
         return rows
 
 
-async def _decode_in_thread(executor: ThreadPoolExecutor, decode: Callable[[], pa.Table | None]) -> pa.Table | None:
-    """Raise OVERLOADED unless `decode` starts within `upload_queue.MAX_WAIT_S`."""
-    call = executor.submit(decode)
-    future = asyncio.wrap_future(call)
-    try:
-        await asyncio.wait([future], timeout=upload_queue.MAX_WAIT_S)
-        if call.cancel():
-            message = f"the batch waited {upload_queue.MAX_WAIT_S:g} s for a decoding thread; retry later"
-            raise DraftmarkError(ErrorCode.OVERLOADED, message)
-        return await future
-    finally:
-        future.cancel()
-        del call, future  # With an exception of `decode`, they would keep its buffers in a reference cycle.
+class _DecodingThreads:
+    """With `is_fair`, a user who holds no thread gets an extra one, since a small body can take many seconds."""
+
+    def __init__(self, thread_count: int, name: str, is_fair: bool = True) -> None:
+        self._executor = FairExecutor(thread_count, _MAX_WAITING_BODY_COUNT, name)
+        self._is_fair = is_fair
+
+    def close(self) -> None:
+        self._executor.close()
+
+    async def run_decoding(self, decode: Callable[[], pa.Table | None], user_name: str) -> pa.Table | None:
+        """Raise OVERLOADED unless `decode` starts within `upload_queue.MAX_WAIT_S`. It runs without that deadline."""
+        with QueryBudget(user_name if self._is_fair else "", time.monotonic() + upload_queue.MAX_WAIT_S):
+            return await self._executor.run_function(partial(contextvars.Context().run, decode))
