@@ -178,6 +178,10 @@ class TableSchema(msgspec.Struct, frozen=True):
         schema = replace(self, columns=tuple(replace(each, is_dropped=each.name not in names) for each in columns))
         return schema.replace_group_columns(tuple(name for name in self.group_columns if name in names))
 
+    def expose_stored_names(self) -> "TableSchema":
+        """Make every column public under `Column.name`, which no ALTER TABLE changes."""
+        return replace(self, columns=tuple(replace(each, renamed_to=None, is_dropped=False) for each in self.columns))
+
     def convert_public_rows(self, rows: pa.Table) -> pa.Table:
         """Return `rows`, which have the columns of `to_public()`, with the columns of this schema."""
         if self._is_public():

@@ -19,6 +19,7 @@ CHANGES = {
     "add_to_wide": (29, ["ADD d BIGINT"]),
     "add_past_limit": (0, ["ADD d BIGINT"]),
     "reuse": (0, ["DROP c", "ADD c TEXT"]),
+    "rename": (0, ["RENAME c TO d"]),
 }
 
 
@@ -82,6 +83,67 @@ def test_keyed_retry_completes_an_insert_once(client, small_parts, monkeypatch, 
     assert read_totals(client, name) == (ROW_COUNT, sum(range(ROW_COUNT)))
     if change == "reuse":
         assert client.query(f"SELECT COUNT(c) FROM {name}", mode="exact").rows[0][0] == 0
+
+
+def alter_before_second_part(monkeypatch, client, name, clauses):
+    send_rows = Client._send_rows
+
+    def send_and_alter(sender, table_name, table_id, rows, key, **parameters):
+        result = send_rows(sender, table_name, table_id, rows, key, **parameters)
+        for clause in () if "/" in key else clauses:
+            client.query(f"ALTER TABLE {name} {clause}")
+        return result
+
+    monkeypatch.setattr(Client, "_send_rows", send_and_alter)
+
+
+@pytest.mark.parametrize("method", ["insert", "load"])
+def test_parts_follow_columns_that_are_altered_meanwhile(
+    client, run_command, small_parts, monkeypatch, tmp_path, method
+):
+    name, rows = f"altered_{method}", ROWS.set_column(1, "b", [np.ones(ROW_COUNT, np.int64)])
+    create_table(client, name, 0)
+    alter_before_second_part(monkeypatch, client, name, ["DROP c", "RENAME b TO c", "ADD b BIGINT"])
+    if method == "insert":
+        client.insert(name, rows)
+    else:
+        pq.write_table(rows, tmp_path / "rows.parquet")
+        run_command("load", name, tmp_path / "rows.parquet")
+    row = client.query(f"SELECT COUNT(*), COUNT(b), SUM(c) FROM {name}", mode="exact").rows[0]
+    assert row[::3] == (ROW_COUNT, 0, ROW_COUNT)
+
+
+def test_refusal_of_a_later_part_names_the_key_that_completes_the_insert(client, small_parts, monkeypatch):
+    create_table(client, "old_name", 0)
+    with monkeypatch.context() as patch, pytest.raises(DraftmarkError, match="does not exist") as error:
+        alter_before_second_part(patch, client, "old_name", ["RENAME TO new_name"])
+        client.insert("old_name", ROWS)
+    (note,) = error.value.__notes__
+    client.insert("new_name", ROWS, note.split("'")[1])
+    assert read_totals(client, "new_name") == (ROW_COUNT, sum(range(ROW_COUNT)))
+
+
+def test_load_resumes_a_file_after_rename_column(client, run_command, small_parts, monkeypatch, tmp_path):
+    name, paths = "renamed_load", [tmp_path / "begun.parquet", tmp_path / "new.parquet"]
+    pq.write_table(ROWS, paths[0])
+    pq.write_table(ROWS.slice(0, 10), paths[1])
+    create_table(client, name, 0)
+    interrupt_before_part(monkeypatch, 1, lambda: run_command("load", name, paths[0], exit_code=1))
+    client.query(f"ALTER TABLE {name} RENAME c TO d")
+    assert "new.parquet" in run_command("load", name, *paths, exit_code=1).stderr
+    run_command("load", name, paths[0])
+    row = client.query(f"SELECT COUNT(*), SUM(d) FROM {name}", mode="exact").rows[0]
+    assert row[::3] == (ROW_COUNT, sum(range(ROW_COUNT)))
+
+
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="only the first and the current names are recorded")
+def test_retry_has_the_names_from_between_two_renames(client, small_parts, monkeypatch):
+    name, rows = "renamed_twice", ROWS.rename_columns(["a", "b", "d"])
+    create_table(client, name, 0)
+    client.query(f"ALTER TABLE {name} RENAME c TO d")
+    interrupt_before_part(monkeypatch, 1, lambda: assert_refusal("interrupted", client.insert, name, rows, "key"))
+    client.query(f"ALTER TABLE {name} RENAME d TO e")
+    assert client.insert(name, rows, "key").row_count == ROW_COUNT
 
 
 def test_error_of_the_batches_is_not_taken_for_their_end(client, small_parts):

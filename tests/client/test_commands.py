@@ -55,8 +55,8 @@ def test_rerun_after_a_bad_row_or_an_interruption_stores_each_row_once(run_comma
     path.write_text("x\n" + "1\n" * 5_000)
     send_rows = Client._send_rows
 
-    def fail_after_fourth_batch(client, table_name, table_id, rows, idempotency_key):
-        result = send_rows(client, table_name, table_id, rows, idempotency_key)
+    def fail_after_fourth_batch(client, table_name, table_id, rows, idempotency_key, **parameters):
+        result = send_rows(client, table_name, table_id, rows, idempotency_key, **parameters)
         if idempotency_key.endswith("/3"):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "interrupted")
         return result
@@ -75,8 +75,8 @@ def test_rerun_with_options_that_change_only_later_parts_stores_nothing(run_comm
     monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", 2)
     text, send_rows = "x,s\n1,a\n2,b\n3,NA\n4,c\n5,NA\n", Client._send_rows
 
-    def fail_after_request(client, *arguments):
-        send_rows(client, *arguments)
+    def fail_after_request(client, *arguments, **parameters):
+        send_rows(client, *arguments, **parameters)
         raise DraftmarkError(ErrorCode.UNAVAILABLE, "interrupted")
 
     with monkeypatch.context() as patch:
@@ -130,8 +130,8 @@ def test_load_fails_if_its_table_is_replaced(run_command, monkeypatch, part_row_
     monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", part_row_count)
     table_name, send_rows = f"load_replaced_{part_row_count}", Client._send_rows
 
-    def replace_table_after_request(client, *arguments):
-        result = send_rows(client, *arguments)
+    def replace_table_after_request(client, *arguments, **parameters):
+        result = send_rows(client, *arguments, **parameters)
         client.query(f"DROP TABLE {table_name}")
         client.query(f"CREATE TABLE {table_name} (x BIGINT)")
         return result
@@ -260,7 +260,11 @@ RELEASED_KEYS = [
 def test_rerun_with_other_partition_options_stores_nothing(run_command, tmp_path, monkeypatch, index):
     """RELEASED_KEYS are those that version 0.3.0 sends."""
     table_name, keys, send_rows = f"load_choices_{index}", [], Client._send_rows
-    monkeypatch.setattr(Client, "_send_rows", lambda *arguments: keys.append(arguments[-1]) or send_rows(*arguments))
+    monkeypatch.setattr(
+        Client,
+        "_send_rows",
+        lambda *arguments, **parameters: keys.append(arguments[-1]) or send_rows(*arguments, **parameters),
+    )
     run_command("sql", f"CREATE TABLE {table_name} (x BIGINT, region TEXT, year BIGINT)")
     write_partitioned_file(tmp_path)
     run_command("load", *PARTITION_OPTIONS[index], table_name, tmp_path)

@@ -24,19 +24,21 @@ class FileLoader:
         self._client = client
         self._load_id = load_id
         stored = client.refresh_table(schema, includes_dropped=True) if schema.table_id else schema
-        self._layout = PartLayout(schema, get_current_layout(stored).is_wide)
+        current = get_current_layout(stored)
+        self._layout = current if current.schema.columns == schema.columns else PartLayout(schema, current.is_wide)
         self._retry_layouts = list_retry_layouts(stored)
         self._dropped_names = [column.public_name for column in stored.columns if column.is_dropped]
+        self._has_earlier_names = any(column.is_dropped or column.renamed_to for column in stored.columns)
         self._unread_files = copy.deepcopy(files)
-        self._outdated_names: set[str] = set()  # Of the files that were validated with dropped columns.
+        self._outdated_names: set[str] = set()  # Of the files that were validated with earlier columns.
 
     def validate_file(self, name: str, file: InputFile, progress: Progress) -> ValidatedFile:
-        """Only a file that an earlier load has begun may have dropped columns."""
+        """Only a file that an earlier load has begun may have dropped or renamed columns."""
         schema = self._layout.schema
         try:
             validated = validate_file(name, file, schema, progress)
         except DraftmarkError as error:
-            if error.code in MISMATCH_CODES and self._dropped_names and (started := self._find_started_file(name)):
+            if error.code in MISMATCH_CODES and self._has_earlier_names and (started := self._find_started_file(name)):
                 return started
             raise
         if self._dropped_names and len(validated.digests) > 1:  # The key can depend on a dropped partition column.

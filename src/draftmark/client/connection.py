@@ -146,12 +146,12 @@ class Client:
             # The parts that an earlier call has sent come first, so that a conflict in any of them stores nothing.
             for index, rows in enumerate(cut_parts(layout.schema, tables, layout.is_wide)):
                 for key in self.find_used_keys(stored, [derive_part_key(idempotency_key, index)]):
-                    self._send_rows(stored.name, stored.table_id, rows, key, **layout.parameters)
+                    self._send_part(layout, rows, key)
             return self._insert_tables(layout, tables, idempotency_key)
 
         def resend_whole(layout: PartLayout) -> InsertResult:
             rows = build_part(layout.schema, _convert_rows(layout.schema, table))
-            return self._send_rows(stored.name, stored.table_id, rows, idempotency_key, **layout.parameters)
+            return self._send_part(layout, rows, idempotency_key)
 
         layouts = list_retry_layouts(stored)
         attempts = [partial(resume_parts, layout) for layout in layouts]
@@ -166,18 +166,18 @@ class Client:
         idempotency_key: str,
         parallelism: int = DEFAULT_PARALLELISM,
     ) -> InsertResult:
-        return _combine_results(self.insert_parts(layout.schema, tables, idempotency_key, parallelism, layout))
+        results = self.insert_parts(layout.schema, tables, idempotency_key, parallelism, layout)
+        first_result = next(results)
+        with _name_key_in_errors(idempotency_key, is_partly_stored=True):
+            return _combine_results([first_result, *results])
 
     def _resume_numbered_batches(
         self, layout: PartLayout, batches: Iterator[list[pa.Table]], idempotency_key: str
     ) -> InsertResult:
         """Complete a call of version 0.2.0, which sent batch N under `idempotency_key`-N, if batch 0 is that call's."""
-        schema = layout.schema
 
         def send_batch(index: int, tables: list[pa.Table]) -> InsertResult:
-            return self._send_rows(
-                schema.name, schema.table_id, build_part(schema, tables), f"{idempotency_key}-{index}"
-            )
+            return self._send_part(layout, build_part(layout.schema, tables), f"{idempotency_key}-{index}")
 
         first_batch = next(batches, [])
         try:
@@ -213,7 +213,7 @@ class Client:
 
         def confirm_layout(layout: PartLayout) -> PartLayout:
             rows = next(cut_parts(layout.schema, convert_batches(layout, batches), layout.is_wide))
-            self._send_rows(stored.name, stored.table_id, rows, idempotency_key, **layout.parameters)
+            self._send_part(layout, rows, idempotency_key)
             return layout
 
         layouts = list_retry_layouts(stored)
@@ -230,12 +230,7 @@ class Client:
         layout: PartLayout | None = None,
     ) -> Iterator[InsertResult]:
         """Store canonical rows in the table with `schema.table_id`, and yield the result of each request."""
-        layout = layout or get_current_layout(schema)
-
-        def send_part(index: int, rows: pa.Table) -> InsertResult:
-            key = derive_part_key(idempotency_key, index)
-            return self._send_rows(schema.name, schema.table_id, rows, key, **layout.parameters)
-
+        layout = layout or PartLayout(schema, get_current_layout(schema).is_wide)
         pending: set[Future[InsertResult]] = set()
         executor = ThreadPoolExecutor(parallelism, "insert")
         try:
@@ -244,7 +239,7 @@ class Client:
                 if len(pending) >= parallelism or index == 1:
                     finished, pending = wait(pending, return_when=FIRST_COMPLETED)
                     yield from (future.result() for future in finished)
-                pending.add(executor.submit(send_part, index, rows))
+                pending.add(executor.submit(self._send_part, layout, rows, derive_part_key(idempotency_key, index)))
             yield from (future.result() for future in pending)
         finally:
             executor.shutdown(wait=False)
@@ -302,6 +297,10 @@ class Client:
             "GET", path, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._query_retry_s
         )
 
+    def _send_part(self, layout: PartLayout, rows: pa.Table, idempotency_key: str) -> InsertResult:
+        schema, rows = layout.schema, layout.rename_columns(rows)
+        return self._send_rows(schema.name, schema.table_id, rows, idempotency_key, **layout.parameters)
+
     def _send_rows(
         self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str, **parameters: str
     ) -> InsertResult:
@@ -327,13 +326,14 @@ def _format_table_path(table_name: str) -> str:
 
 
 @contextmanager
-def _name_key_in_errors(idempotency_key: str) -> Iterator[None]:
+def _name_key_in_errors(idempotency_key: str, is_partly_stored: bool = False) -> Iterator[None]:
     """`idempotency_key` is that of the whole call. A retry under the key of one part would store the others again."""
     try:
         yield
     except DraftmarkError as error:
-        if error.retryable:
-            error.add_note(f"The rows may be partly stored; repeat the call with idempotency_key={idempotency_key!r}.")
+        note = f"The rows may be partly stored; repeat the call with idempotency_key={idempotency_key!r}."
+        if (error.retryable or is_partly_stored) and note not in getattr(error, "__notes__", ()):
+            error.add_note(note)
         raise
 
 

@@ -297,8 +297,6 @@ class BatchWriter:
                 message = (
                     f'Idempotency-Key {batch.idempotency_key!r} was used on table "{batch.schema.name}" with other rows'
                 )
-                if any(column.is_dropped for column in schema.columns):
-                    message += "; a retry must include the columns that were dropped since its first attempt"
                 raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, message)
             if isinstance(result, BatchFinished):
                 if result.last_tick == ABANDONED_TICK:

@@ -73,7 +73,7 @@ class Handlers:
             check_idempotency_key(idempotency_key)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
         schema = await self._get_schema(request, "INSERT")
-        column_count = _parse_column_count(request, schema)
+        requested_schema = _parse_requested_schema(request, schema)
         if is_local := request.query.get("local") == "true":
             _require_local_peer(request)
         size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
@@ -90,23 +90,26 @@ class Handlers:
                 omissions: set[str] = set()
 
                 async def decode_and_insert(table: TableSchema, is_retry_only: bool) -> InsertResult:
+                    user = request[USER_KEY]
                     rows = await self._decoder.decode_body(
-                        table.to_public(), chunks, content_type, content_encoding, omissions
+                        table.to_public(), chunks, content_type, content_encoding, omissions, user.name
                     )
                     if not any(column.is_dropped for column in schema.columns):
                         chunks.clear()  # Otherwise `_insert_or_complete` may decode them again.
                     record_size(rows.get_total_buffer_size() + _measure_dropped_columns(table, rows.num_rows))
-                    user = request[USER_KEY]
                     return await self._gateway.insert_rows(table, rows, idempotency_key, user, is_local, is_retry_only)
 
                 try:
-                    if column_count is None:
+                    if requested_schema is None:
                         result = await _insert_or_complete(schema, idempotency_key, decode_and_insert)
                     else:
-                        result = await decode_and_insert(schema.restore_columns(column_count), False)
+                        result = await decode_and_insert(requested_schema, False)
                 except DraftmarkError as error:
                     if error.code is ErrorCode.LIMIT_EXCEEDED and idempotency_key is not None:
                         await self._refuse_large_retry(schema, idempotency_key, error)
+                    if error.code is ErrorCode.IDEMPOTENCY_CONFLICT and any(each.is_dropped for each in schema.columns):
+                        advice = "a retry must include the columns that were dropped since its first attempt"
+                        raise DraftmarkError(error.code, f"{error.message}; {advice}") from None
                     raise
         notices = {"skipped": sorted(omissions)} if omissions else {}
         return create_json_response(msgspec.structs.asdict(result) | notices)
@@ -189,13 +192,15 @@ async def _insert_or_complete(
         raise
 
 
-def _parse_column_count(request: web.Request, schema: TableSchema) -> int | None:
+def _parse_requested_schema(request: web.Request, schema: TableSchema) -> TableSchema | None:
+    """Return the columns that `column_count` and `stored_names` select, or None for the current ones."""
     if (text := request.query.get("column_count")) is None:
         return None
     if text not in map(str, range(schema.min_column_count, len(schema.columns) + 1)):
         message = f"column_count must be an integer from {schema.min_column_count} to {len(schema.columns)}"
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
-    return int(text)
+    restored = schema.restore_columns(int(text))
+    return restored.expose_stored_names() if request.query.get("stored_names") == "true" else restored
 
 
 def _measure_dropped_columns(schema: TableSchema, row_count: int) -> int:
