@@ -37,3 +37,9 @@ def test_statement_is_refused_by_both_entry_points(name):
     process = subprocess.run(command, input=STATEMENTS[name], capture_output=True, text=True, timeout=60)
     assert process.returncode == 1
     assert process.stderr.splitlines()[-1].startswith("draftmark.errors.DraftmarkError")
+
+
+def test_parser_does_not_log_a_password():
+    sql = "WITH a AS (SELECT 1) ALTER USER u PASSWORD 'hunter2'"
+    process = subprocess.run([sys.executable, "-c", PROGRAM], input=sql, capture_output=True, text=True, timeout=60)
+    assert "DraftmarkError" in process.stderr and "hunter2" not in process.stderr.partition("Traceback")[0]

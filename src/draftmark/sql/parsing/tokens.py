@@ -1,5 +1,6 @@
 """The only calls of sqlglot's tokenizer and parser on users' SQL, within the limits on its length and nesting."""
 
+import logging
 from itertools import pairwise
 from typing import ClassVar
 
@@ -19,6 +20,8 @@ MAX_NESTING_DEPTH = 48
 DIALECT = Postgres()
 # The server states version 15, in which E'\v' is the letter.
 DIALECT.UNESCAPED_SEQUENCES = DIALECT.UNESCAPED_SEQUENCES | {"\\v": "v"}
+
+logging.getLogger("sqlglot").disabled = True  # Its warnings quote the statement, which may hold a password.
 
 # Literal lists may be long. Any other token can cost a level of recursion in sqlglot's compiled parser.
 _MAX_OPERATOR_COUNT = 10_000
