@@ -563,6 +563,23 @@ def test_decimal_mark_does_not_apply_to_avro_decimals(other_fields):
     assert rows.to_pylist() == [{"weight": 12_500, "code": "1.500", "price": 350 if other_fields else None}]
 
 
+def build_decimal_converter(scale):
+    decimal_type = {"type": "bytes", "logicalType": "decimal", "precision": scale + 1, "scale": scale}
+    schema = {"type": "record", "name": "r", "fields": [{"name": "code", "type": decimal_type}]}
+    return AvroConverter(json.dumps(schema), "")
+
+
+def test_avro_decimal_has_no_exponent():
+    assert build_decimal_converter(10).convert_value(b"\2\0") == b'{"code":0.0000000000}'
+
+
+@pytest.mark.parametrize(("scale", "size_bytes"), [(2, 1001), (1001, 1)])
+def test_long_avro_decimal_is_a_bad_record(scale, size_bytes):
+    fastavro.schemaless_writer(stream := io.BytesIO(), "bytes", b"\1" * size_bytes)
+    with pytest.raises(DraftmarkError, match="a decimal has over"):
+        build_decimal_converter(scale).convert_value(stream.getvalue())
+
+
 def test_new_stream_reports_the_gap_after_its_skipped_offset(table, producer, consume_until):
     produce_ids(producer, table, range(12), 900_000)
     with pytest.raises(DraftmarkError, match=r"but not 1; --skip-to 0 \d+ accepts the loss"):

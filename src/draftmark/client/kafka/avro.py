@@ -17,6 +17,7 @@ from draftmark.ingest.decoding.texts import format_bytes
 _HEADER_BYTES = 5  # A zero byte and the schema id.
 _SCHEMA_NOT_FOUND = 40403
 _REGISTRY_TIMEOUT_S = 30.0
+_MAX_DECIMAL_BYTES = _MAX_DECIMAL_SCALE = 1000
 _FLOAT_TYPE = {"type": "float", "logicalType": "draftmark-shortest"}
 
 # A float stands for its shortest text, but fastavro widens 2.675 to 2.674999952316284.
@@ -24,6 +25,17 @@ fastavro.read.LOGICAL_READERS["float-draftmark-shortest"] = lambda value, *_: fl
 _encode_json = json.JSONEncoder(
     default=lambda value: format_bytes(value) if isinstance(value, bytes) else str(value)
 ).encode
+
+
+def _read_decimal(data: bytes, schema: Any, reader_schema: Any) -> Decimal:
+    """The conversion takes quadratic time in `data`, and the value's text has as many digits as its scale."""
+    if len(data) > _MAX_DECIMAL_BYTES or schema.get("scale", 0) > _MAX_DECIMAL_SCALE:
+        raise ValueError(f"a decimal has over {_MAX_DECIMAL_BYTES} bytes, or a scale over {_MAX_DECIMAL_SCALE}")
+    return _read_any_decimal(data, schema, reader_schema)
+
+
+_read_any_decimal = fastavro.read.LOGICAL_READERS["bytes-decimal"]
+fastavro.read.LOGICAL_READERS.update(dict.fromkeys(["bytes-decimal", "fixed-decimal"], _read_decimal))
 
 
 class AvroConverter:
@@ -75,7 +87,7 @@ def _encode_record(record: Any) -> str:
     names = [name for name, value in record.items() if isinstance(value, Decimal)] if isinstance(record, dict) else []
     if not names:
         return _encode_json(record)
-    members = [f"{_encode_json(name)}:{record.pop(name)}" for name in names]
+    members = [f"{_encode_json(name)}:{record.pop(name):f}" for name in names]
     return "{" + ",".join(filter(None, [*members, _encode_json(record)[1:-1]])) + "}"
 
 
