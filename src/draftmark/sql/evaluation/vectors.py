@@ -157,6 +157,8 @@ def _store_array(values: np.ndarray, is_null: np.ndarray, sql_type: SqlType) -> 
             with suppress(pa.ArrowInvalid):  # The values span more digits than any decimal type has.
                 return pa.array(np.where(is_null, None, values).tolist())  # type: ignore[call-overload]
         values = values.astype(np.float64)
+        if np.isinf(values[~is_null]).any():
+            raise build_range_error(sql_type)
     if frame_type == pa.int64() and values.dtype.kind == "f":
         is_null = is_null | ~np.isfinite(values)  # An integer column has no infinity for an unbounded end.
         values = convert_to_integers(np.where(is_null, 0.0, values))
