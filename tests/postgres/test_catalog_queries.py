@@ -171,6 +171,12 @@ def test_time_zone_applies_to_timestamps_with_a_zone(connection):
         assert [result.get_value(0, index).decode() for index in (0, 1)] == [f"2027-01-08 {expected}"] * 2
 
 
+def test_time_zone_is_reported_as_postgres_spells_it(connection):
+    for zone in ("GMT-02:00", "America/Chicago"):
+        connection.execute(f"SET TIME ZONE '{zone.lower()}'")
+        assert connection.info.parameter_status("TimeZone") == zone
+
+
 def test_slow_queries_of_one_user_do_not_delay_another(fake_gateway, connection):
     slow_sql = "SELECT count(*) FROM pg_database, generate_series(1, 1000000000000) AS i WHERE i % 7 = oid"
     connection.execute("SELECT 1 FROM pg_database")

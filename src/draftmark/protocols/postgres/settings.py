@@ -59,6 +59,12 @@ def _normalize_encoding(text: str) -> str:
     return name
 
 
+def _spell_time_zone(text: str) -> str:
+    """PostgreSQL reports a POSIX offset in upper case, and JDBC takes any other spelling for UTC."""
+    name = normalize_time_zone(text)
+    return name.upper() if name.islower() else name
+
+
 def _allow_only(*values: str) -> Callable[[str], str]:
     def normalize(text: str) -> str:
         if text.lower() not in values:
@@ -92,7 +98,7 @@ _SETTINGS = {
     for setting in (
         *(_Setting(f"draftmark.{name}", str(getattr(_DEFAULT_REQUEST, name) or "")) for name in _REQUEST_FIELDS),
         _Setting("draftmark.answer_columns", "on", _normalize_boolean),
-        _Setting("TimeZone", "UTC", normalize_time_zone, is_reported=True),
+        _Setting("TimeZone", "UTC", _spell_time_zone, is_reported=True),
         _Setting("statement_timeout", "0", _normalize_duration),
         _Setting("application_name", "", is_reported=True),
         _Setting("client_encoding", "UTF8", _normalize_encoding, is_reported=True),
@@ -134,7 +140,7 @@ def _find_setting(name: str) -> _Setting:
 
 def _build_request(values: dict[str, str]) -> QueryRequest:
     fields = {name: parse(text) for name, parse in _REQUEST_FIELDS.items() if (text := values[f"draftmark.{name}"])}
-    return msgspec.convert({"sql": "", "time_zone": values["TimeZone"], **fields}, QueryRequest)
+    return msgspec.convert({"sql": "", "time_zone": normalize_time_zone(values["TimeZone"]), **fields}, QueryRequest)
 
 
 class SettingsSnapshot(NamedTuple):
