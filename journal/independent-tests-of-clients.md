@@ -27,6 +27,7 @@ librdkafka's mock. A *stall* is the longest response time of `/ready` meanwhile.
 | Test | Result |
 |---|---|
 | `DROP COLUMN` or `RENAME COLUMN` during an insert of 12M rows; a rename before a load's rerun | **[Partly stored](bug-alter-during-insert.md)** |
+| A Python client that was used before `multiprocessing` forked | **[Other workers' answers](bug-forked-client.md)** |
 | A body of 520 MiB through the Python client's transport | 413 over HTTP and HTTPS, after 24 s and 1 s. Two rows of a column of 570 MB, as a slice, a view or a dictionary, were stored. |
 | JDBC 42.5 against PostgreSQL: 1,066 prepared statements, eight times each, in seven JVM zones | The same, except for the documented refusal of offsets, dates of 1900 in three zones, and a [zone's spelling](bug-time-zone-spelling.md) |
 | HTTPS and PostgreSQL with TLS: an insert of 6M rows while a gateway is killed, results of 600,000 rows, a body that ends early | Exact counts and sums, and no token in a log |

@@ -305,3 +305,32 @@ def test_every_table_name_takes_inserts(client, name):
     assert client.insert(name, {"x": [1]}, "key").row_count == 1
     assert client.find_used_keys(client.get_table(name), ["key"]) == {"key"}
     client.query(f'DROP TABLE "{name}"')
+
+
+FORKING_PROGRAM = """
+import os, sys, draftmark
+client = draftmark.connect(sys.argv[1], "token")
+print(client.get_status()["port"], flush=True)
+if os.fork() == 0:
+    print(client.get_status()["port"], flush=True)
+    client.close()
+    os._exit(0)
+os.wait()
+print(client.get_status()["port"])
+"""
+
+
+def test_forked_process_has_its_own_connections():
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            body = b'{"port": %d}' % self.client_address[1]
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        command = [sys.executable, "-c", FORKING_PROGRAM, f"http://127.0.0.1:{server.server_port}"]
+        parent_port, child_port, _ = subprocess.check_output(command, timeout=120).split()
+        server.shutdown()
+    assert child_port != parent_port

@@ -1,10 +1,12 @@
 """HTTP requests with retries and failover between gateways."""
 
+import os
 import random
 import re
 import ssl
 import time
 from collections.abc import Collection, Mapping, Sequence
+from functools import partial
 
 import httpx
 
@@ -29,14 +31,23 @@ class Transport:
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._has_reached_gateway = False
-        self._http = httpx.Client(
+        self._http_clients: dict[int, httpx.Client] = {}  # By process id.
+        self._create_http_client = partial(
+            httpx.Client,
             headers={b"Authorization": f"Bearer {token.strip()}".encode()},
             verify=ssl.create_default_context(cafile=ca_file),
             trust_env=False,  # A proxy configured for the internet must not receive the token.
         )
 
     def close(self) -> None:
-        self._http.close()
+        self._get_http_client().close()
+
+    def _get_http_client(self) -> httpx.Client:
+        """On an inherited connection, a forked process could read the response to another process's request."""
+        process_id = os.getpid()
+        return self._http_clients.get(process_id) or self._http_clients.setdefault(
+            process_id, self._create_http_client()
+        )
 
     def send_request(
         self,
@@ -62,7 +73,7 @@ class Transport:
             url = self._urls[url_index]
             timeout = httpx.Timeout(response_timeout_s, connect=_CONNECT_TIMEOUT_S)
             try:
-                response = self._http.request(
+                response = self._get_http_client().request(
                     method, url + path, content=body, headers=httpx.Headers(headers, "utf-8"), timeout=timeout
                 )
             except httpx.TransportError as cause:
