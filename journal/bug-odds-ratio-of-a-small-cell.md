@@ -12,4 +12,8 @@ does not over all cells, as `unexpected_rows` does for the reverse, changed noth
 With that change and the keys of `ad_format`, the interval was [0, 166] and held, but nothing tells the query to prefer them. The test of
 each key's sampled interaction, which came later, gives [91, 166].
 
+The test's table missed on 11 of 30 seeds. Testing the sampled patterns by their Poisson deviance, instead of a normal variance, left 9, the test's seed among them. A bias from
+the distance of the cell's mean of `x` from the mixture's changed no interval, probably because the key has no sums in its bins. Neither was kept. Hard limits for every cell with a few
+sampled rows would hold, but would widen all small cells under two filters; that was not tried.
+
 **Test.** `test_small_cell_whose_rows_mostly_fail_a_rarely_failing_filter_is_covered` in `tests/model/test_unmeasured_structure.py` is expected to fail.

@@ -64,3 +64,34 @@ sums in up to 3% of a table's large cells. It also did not help the case that it
 | `ad_bids`, 7433, 64 hosts | [The odds ratio of a small cell](bug-odds-ratio-of-a-small-cell.md). Open. |
 | `flights`, own, 6421, mid | Chance. The blizzard's count now rests on its sampled rows: 83, 81 and 114 on three seeds, where 108 are expected. With nine statements, one narrow miss fails the mix. |
 | `shipments_2` and `shipments_3`, 6421 | A window's late-arriving rows lie at one end of a cut bin of `received_at`: 22,428 [22,109, 22,800] for 23,591. With the new code it is a narrow miss, up to 23,393. |
+
+## Seed 9203, and 500 hosts
+
+All 54 jobs ran on this new seed at 43fdf67. Of 77,957 queries, 76 were refused, and none had a hard miss.
+
+| Hosts, state | Coverage; of 10,000+ rows | Gross misses, 10,000+ rows | Certified |
+|---|---|---|---|
+| 1, settled | 99.84; 99.60 | 0.000 | 67.7 |
+| 1, streaming | 99.90; 99.74 | 0.000 | 62.9 |
+| 64, settled | 99.82; 99.75 | 0.000 | 52.5 |
+| 64, streaming | 99.87; 99.73 | 0.001 | 53.2 |
+| 500, settled | 99.82; 99.68 | 0.000 | 46.5 |
+| 500, streaming | 99.86; 99.72 | 0.000 | 48.5 |
+
+The rows for 500 simulated hosts have `attack_rare_groups`, `freight`, `shipments_2` and `shipments_3`: 6,024 queries, of which 30 were refused. No mix failed there, and
+the lowest coverage of large cells was 98.9%. With so few rows for each host, training traffic was 31 to 51% of the raw bytes when settled, and 68 to 151% when streaming.
+
+Two combinations failed on 64 hosts:
+
+| Case | Cause |
+|---|---|
+| `attack_tails`, ad hoc, settled: 0.11% gross misses among all cells | [Correlations of a mostly NULL column](bug-correlations-of-mostly-null-columns.md). Fixed. |
+| `attack_rare_groups`, own, streaming: 91.2% of large cells. On seed 8547, settled: 94.4%. | Chance, as below. Nothing was changed, and both still fail. |
+
+In both of those runs, one total missed: that of a measure over all large lanes, by 1.14 and 1.05 half-widths, or about 0.06% of the value. Its only error is the dither of the hosts'
+reports. The mix asks for that same total three to five times, under time ranges that include all rows, and has only 36 or 38 queries with large cells. To test the
+formula, the table was trained on 119 more seeds, settled and streaming. The 357 such totals had errors with a mean of −0.03 half-widths and a deviation of 0.394, where the formula
+gives 0.392. Six were at a bound or beyond it, to two digits, so the interval covers at least 98%.
+
+Single gross misses within the limit were not traced. The one with over 10,000 rows is a carrier of `many_to_many`, streaming on 64 hosts, under filters on the cost and the
+pieces: 8,972 [8,696, 9,256] for 10,628.
