@@ -111,13 +111,7 @@ def test_price_rise_within_a_bucket_is_covered(table):
     assert_covered(table, [format_query("value", "x = 0", format_hours(13.5, 10.5), key="account")])
 
 
-@pytest.mark.parametrize(
-    ("hour_count", "excess"),
-    [
-        (3, 4),
-        pytest.param(0.25, 12, marks=pytest.mark.xfail(strict=True, reason="the bins' sums dilute a brief incident")),
-    ],
-)
+@pytest.mark.parametrize(("hour_count", "excess"), [(3, 4), (0.25, 12)])
 def test_excluded_value_takes_its_incident_along(table, hour_count, excess):
     depots, table.budget_bytes = draw_zipf(table.random, 300, ROW_COUNT), 300_000
     table.other_columns["depot"] = encode_text(depots)
@@ -140,7 +134,6 @@ def test_small_cell_whose_rows_mostly_fail_a_rarely_failing_filter_is_covered(ta
     assert_covered(table, ["SELECT COUNT(*) FROM events WHERE account = 0 AND y = '1' AND x < 0.98"])
 
 
-@pytest.mark.xfail(strict=True, reason="no sum or sampled row shows which value of the bin had the incident")
 def test_excluded_text_among_equally_rare_ones_takes_its_incident_along(table):
     cities, table.budget_bytes = (3000 * table.x).astype(np.int64), 400_000
     table.other_columns["city"] = encode_text(cities)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.format.model import PROFILE, SUM, TOTALS, Family, Marginals, Model
+from draftmark.model.incidents import read_bucket_totals
 
 _MIN_ERROR_SHARE = 2e-4  # Of the passing sum. Intervals allow this much for the rounding of float16.
 _EXCESS_DEVIATION_COUNT = 3  # Of the noise in the sum of a bin.
@@ -39,8 +40,7 @@ def read_key_totals(family: Family, weights: list[int]) -> np.ndarray:
     marginals = family.marginals
     totals = np.full((len(weights), len(marginals.row_counts)), np.nan)
     for tier in marginals.tiers[marginals.tiers["bucket_counts"][:, TOTALS] > 0]:
-        shape = max(weights, default=0) + 1, tier["key_count"], tier["bucket_counts"][TOTALS]
-        grid = marginals.totals[tier["offsets"][TOTALS] :][: np.prod(shape)].reshape(shape)
+        grid = read_bucket_totals(marginals, tier)
         totals[:, tier["first_key"] :][:, : tier["key_count"]] = grid[weights].sum(2, dtype=np.float64)
     totals[:, : family.exact_totals.shape[1]] = family.exact_totals[weights]
     return totals
@@ -56,16 +56,20 @@ def _read_bin_sums(table: Marginals, column: int, weights: list[int]) -> np.ndar
     return table.slot_sums.view(np.float16).take(offsets) * table.scales[0, weights, None].astype(np.float64)
 
 
+def find_value_family(model: Model, name: str) -> Family | None:
+    """Return the smallest family of one column whose keys determine the column `name`."""
+    families = [each for each in model.families if name in each.attributes and len(each.key_codes) == 1]
+    return min(families, key=lambda each: len(each.marginals.row_counts), default=None)
+
+
 def measure_shared_bins(model: Model, name: str) -> SharedBins | None:
     """Return None if each value of the column `name` has its own bin, or if no family has the values' sums."""
     encoding = model.structure.encoding
     column = encoding.column_indices[name]
     bins = encoding.columns[column].levels.map_fine_bins(model.families[0].marginals.tiers[0]["bin_levels"][PROFILE])
-    families = [each for each in model.families if name in each.attributes and len(each.key_codes) == 1]
-    row_counts = model.fine_bins[column].counts.astype(np.float64)
-    if not (families and encoding.measure_weights) or np.bincount(bins, row_counts > 0).max() < 2:
+    family, row_counts = find_value_family(model, name), model.fine_bins[column].counts.astype(np.float64)
+    if not (family and encoding.measure_weights) or np.bincount(bins, row_counts > 0).max() < 2:
         return None
-    family = min(families, key=lambda each: len(each.marginals.row_counts))
     weights, table = [each[SUM] for each in encoding.measure_weights.values()], model.families[0].marginals
     totals, bin_sums = read_key_totals(family, weights), _read_bin_sums(table, column, weights)
     codes, is_summed = family.get_codes(name, np.arange(totals.shape[1])), ~np.isnan(totals[0])

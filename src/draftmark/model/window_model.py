@@ -15,6 +15,7 @@ from draftmark.model.format.model import Model as Mixture
 from draftmark.model.format.model import Sample, count_bytes
 from draftmark.model.format.packed_mixture import PackedMixture, pack_mixture
 from draftmark.model.format.rollups import Rollups
+from draftmark.model.incidents import Incidents, find_incidents
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable, find_keys
 from draftmark.model.keys import KeySet
@@ -64,6 +65,12 @@ class WindowModel(Model):
         self._clusterings: dict[tuple[str, str | None], bool] = {}
         self._shared_bins: dict[str, SharedBins | None] = {}
         self._pair_totals: dict[int, PairTotals] = {}
+        self._incidents: dict[tuple[str, int, int], Incidents] = {}
+
+    def get_incidents(self, name: str, family: int = 0, key: int = 0) -> Incidents:
+        if (name, family, key) not in self._incidents:
+            self._incidents[name, family, key] = find_incidents(self.mixture, name, family, key)
+        return self._incidents[name, family, key]
 
     def get_pair_totals(self, family: int) -> PairTotals:
         if family not in self._pair_totals:

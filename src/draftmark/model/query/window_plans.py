@@ -20,6 +20,7 @@ from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, T
 from draftmark.model.pair_totals import count_summed_keys
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
+from draftmark.model.query.incident_errors import IncidentErrors
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.merged_keys import (
     FamilyCells,
@@ -300,7 +301,7 @@ class WindowPlan:
             stop = keys.searchsorted(self.family.exact_totals.shape[1])
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
             part = part._replace(keys=keys[stop:], key_groups=indices[stop:])
-        if self._subtracts_other_keys(measure):
+        if subtracts_other_keys := self._subtracts_other_keys(measure):
             cells = self._estimate_family(part, measure, constants)
             subtract_other_keys(cells, self._selected_share, constants)
             add_groups(cells.selected, groups[indices[0]])
@@ -308,6 +309,14 @@ class WindowPlan:
             add_part(model, part, measure, pack_constants(constants), groups)
             if positions.start in (None, 0):  # The sample tests the assumed keys that follow.
                 self._add_residual_biases(part, measure, constants, groups)
+        has_all_keys = uses_sample and (self.family_index == 0 or subtracts_other_keys)
+        if measure.column >= 0 and not time_groups.is_whole and (columns or has_all_keys):
+            name, shares = self._encoding.columns[measure.column].name, filters.pass_shares
+            errors = IncidentErrors(self.model, part, name, measure.scale, {each: shares[each] for each in columns})
+            if errors.excesses.any():
+                errors.add_biases(self._table_time_groups, constants.sum_drift, groups)
+                if has_all_keys:
+                    errors.add_squares(groups[indices[0]])
         return uses_sample
 
     @LazyProperty
@@ -357,7 +366,7 @@ class WindowPlan:
         table_part = part._replace(
             family=0,
             keys=np.zeros(1, part.keys.dtype),
-            time_groups=self._locate_time_groups(0),
+            time_groups=self._table_time_groups,
             shared_weights=part.shared_weights[:0],
             sampled_keys=_NO_KEYS,
         )
@@ -407,6 +416,10 @@ class WindowPlan:
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
         return self._locate_time_groups(self.family_index)
+
+    @LazyProperty
+    def _table_time_groups(self) -> TimeGroups:
+        return self._locate_time_groups(0) if self.family_index else self._time_groups
 
     def _locate_time_groups(self, family: int) -> TimeGroups:
         model, segments = self._unthinned_mixture, self.restriction.conjunction.segments
