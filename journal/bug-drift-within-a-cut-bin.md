@@ -10,6 +10,6 @@ a whole bin, in proportion, although a bin averages many independent customers. 
 
 **Fix.** Under a filter on single values, `typical_drift` has the variance of independent values. `sum_drift` lets one value hold the
 whole change of a cut bin's sum. The two cells are now 26,137 ± 1.8%, a narrow miss, and 0.72 ± 1.35. An incident that fills a small
-part of a bucket of sums is still diluted in it. [The survey](interval-survey.md) has the cost.
+part of a bucket of sums needed [a further fix](bug-filter-divides-an-incident.md). [The survey](interval-survey.md) has the cost.
 
 **Test.** `test_single_value_drifts_further_than_its_bin` in `tests/model/test_unmeasured_structure.py`. The scenario `sum_drift`.

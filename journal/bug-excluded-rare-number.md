@@ -33,9 +33,11 @@ most 8 of 2,000 lanes, where up to 50 did.
 
 **Rejected.** A key's own excess without evidence in the table, for all ranges: −0.17 points, and no gain in coverage.
 
-**Open.** A repeated `DOUBLE PRECISION` value that shares a fine bin counts as 2% of that bin, and the sample, which lacks its exact
-values, confirms that. The key with all its rows gets 26,999 [24,037, 26,999] for 22,020. The terms above raised its half-width
-eightfold, and the bound on its excess rows is limited to that 2%. The last test is expected to fail.
+**Repeated doubles.** A repeated `DOUBLE PRECISION` value that shared a fine bin counted as 2% of that bin, and the sample, which lacks its exact
+values, confirmed that. The key with all its rows got 26,999 [24,037, 26,999] for 22,020. The gaps between the bins now give the spacing of the values,
+and so the value's share: `price = 100.25` counts 330 rows of 324, where it had 26. That alone left the miss, so the sample no longer narrows
+the biases of such a query. The key gets 26,647 [21,762, 26,999]. Of three other such keys, one still misses, by 2% of a half-width. Such filters are
+up to twice as wide.
 
 **Cost.** With `value_times`, 0.8 points of certified large cells on six tables (3M rows, seed 4177, 1 host, both states).
 

@@ -25,11 +25,6 @@ the cut. [`value_times`](../docs/error-model.md#cut-bins) tests single values ag
 On 1,056 queries that were aimed at planted incidents (three seeds, simulated), the two changes raised coverage from 96.8 to 99.2%, and
 misses by over four half-widths fell from 0.60 to 0.16%. The answers that met `max_error` went from 490 to 481.
 
-**Open.** An incident of two hours is diluted in a bucket of a day's sums, so the bin's change is not significant: 23.68 ± 0.17 for 21.69
-without the affected origin. The same holds by carrier, whose buckets are coarser. The finer totals show the incident, but not whose it is.
-Allowing all of their change to be the excluded value's would widen every hourly answer under such a filter, and was not tried.
+Brief incidents, and one of many equally rare texts, needed [a further fix](bug-filter-divides-an-incident.md).
 
-The independent review of answers also excluded one of 900 equally frequent cities on the day of its incident: 23.58 ± 0.14 for 22.69. Probably one coarse
-bin holds nearly all of them, so that its change looks like a common one. No fix was tried.
-
-**Tests.** The three tests of prices and of an excluded value in `tests/model/test_unmeasured_structure.py`. The brief incident and the city are expected to fail.
+**Tests.** The three tests of prices and of an excluded value in `tests/model/test_unmeasured_structure.py`.

@@ -48,7 +48,6 @@ def test_group_that_holds_all_rows_of_the_excluded_number_is_covered(key, value)
         assert cell_count >= 24 and (value,) not in [miss[0] for miss in misses], ranges
 
 
-@pytest.mark.xfail(strict=True, reason="one double counts as 2% of its fine bin, in the model and in the sample")
 def test_key_that_holds_all_rows_of_an_excluded_double_is_covered():
     table = ScenarioTable(np.random.default_rng(1))
     SCENARIOS["bin_excess"](table)

@@ -141,8 +141,20 @@ def test_excluded_text_among_equally_rare_ones_takes_its_incident_along(table):
     assert_covered(table, [format_query("value", "city <> '500'", format_hours(17, 1))])
 
 
-@pytest.mark.xfail(strict=True, reason="the sample's residual is under four standard errors")
 def test_numbers_of_one_bin_that_replace_each_other_are_covered(table):
     table.x = np.where(table.noise < 0.01, 30 + (table.hours < 12), np.floor(100 * table.x))
     table.budget_bytes = 300_000
     assert_covered(table, [sql for value in (30, 31) for sql in table.format_periods(f"x = {value}", 6, None)])
+
+
+def test_excluded_number_that_its_neighbor_replaces_is_covered(table):
+    table.x = np.where(table.noise < 0.004, 300 + (table.hours < 12), 1000 * table.x).astype(np.int64)
+    assert_covered(table, [sql for value in (300, 301) for sql in table.format_periods(f"x <> {value}", 3, None)])
+
+
+def test_repeated_doubles_that_share_a_fine_bin_get_equal_shares(table):
+    table.x = np.floor(3000 * table.x) / 4
+    trained = train_table(table)
+    statements = [f"SELECT COUNT(*) FROM events WHERE x = {value / 4}" for value in range(900, 950)]
+    counts = [trained.answer_from_models(sql).table[0][0].as_py() for sql in statements]
+    assert counts == pytest.approx([ROW_COUNT / 3000] * len(counts), rel=0.35)

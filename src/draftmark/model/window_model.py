@@ -59,7 +59,7 @@ class WindowModel(Model):
         self.mixture, self.rollups = header.mixture, header.rollups or Rollups(None, {})
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
-        self._full_sample = header.mixture.sample  # Thinned copies keep it.
+        self.full_sample = header.mixture.sample  # Thinned copies keep it.
         self._key_masks: dict[tuple[int, int], np.ndarray] = {}
         self._sampled_keys: dict[tuple[int, int], np.ndarray] = {}
         self._clusterings: dict[tuple[str, str | None], bool] = {}
@@ -80,9 +80,9 @@ class WindowModel(Model):
     def has_clusters(self, name: str, other: str | None) -> bool:
         """Return whether the values of the column `name` cluster in those of `other`, or for None in time."""
         if (name, other) not in self._clusterings:
-            values = self._full_sample.columns[name]
+            values = self.full_sample.columns[name]
             periods = np.arange(len(values)) * PERIOD_COUNT // max(len(values), 1)
-            labels = self._full_sample.columns[other] if other else periods
+            labels = self.full_sample.columns[other] if other else periods
             self._clusterings[name, other] = is_clustered(values, labels)
         return self._clusterings[name, other]
 

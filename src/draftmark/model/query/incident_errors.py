@@ -24,6 +24,11 @@ _MAX_TESTED_KEY_COUNT = 8  # A query on so few keys may be aimed at an incident 
 _MAX_TIME_GROUP_COUNT = 256  # In one array with all buckets of a level.
 
 
+def average_shares(bins: np.ndarray, counts: np.ndarray, shares: np.ndarray) -> np.ndarray:
+    """Return the passing share of each bin, from the `bins`, row `counts` and passing `shares` of the fine bins."""
+    return np.bincount(bins, counts * shares.astype(np.float64)) / np.bincount(bins, counts).clip(1)
+
+
 def _sum_excesses(incidents: Incidents, time_groups: TimeGroups, pass_rate: float) -> np.ndarray:
     """Return [time group]: the most excess that a filter with `pass_rate` can misplace.
 
@@ -104,7 +109,7 @@ class _FilterSplit:
 
     def _compute_shares(self, level: int) -> np.ndarray:
         bins, counts = self._levels.map_fine_bins(level), self._model.mixture.fine_bins[self._column].counts
-        return np.bincount(bins, counts * self._fine_shares.astype(np.float64)) / np.bincount(bins, counts).clip(1)
+        return average_shares(bins, counts, self._fine_shares)
 
     def _read_series(self) -> np.ndarray:
         """Return the table's [(values, sum), bucket, coarse bin]."""
@@ -183,8 +188,7 @@ class IncidentErrors:
                 for column in columns
             }
             biases = constant * WORST_CASE_DEVIATION * self._scale * self._divide_errors(splits, indices, len(groups))
-            earlier = groups["biases"][:, indices, SUM_AGGREGATE:]
-            groups["biases"][:, indices, SUM_AGGREGATE:] = np.hypot(earlier, biases[..., None])
+            groups["biases"][:, indices, SUM_AGGREGATE:] += biases[..., None]
 
     def _divide_errors(self, splits: dict[int, _FilterSplit], indices: np.ndarray, group_count: int) -> np.ndarray:
         """Return [group, position in `indices`]. A key has its rows' share of the error, or its own excess."""

@@ -50,8 +50,7 @@ def add_residual_biases(
     cells: FamilyCells, indices: np.ndarray, shares: np.ndarray, constants: ErrorConstants, groups: np.ndarray
 ) -> None:
     """Give `groups[indices]` between none and twice their `shares` of the residuals."""
-    biases = constants.table_trend * shares[:, None, None] * cells.measure_residuals()[1]
-    groups["biases"][indices] = np.hypot(groups["biases"][indices], biases)
+    groups["biases"][indices] += constants.table_trend * shares[:, None, None] * cells.measure_residuals()[1]
 
 
 def subtract_other_keys(cells: FamilyCells, share: float, constants: ErrorConstants) -> None:

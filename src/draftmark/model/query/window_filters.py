@@ -4,10 +4,13 @@ import numpy as np
 
 from draftmark.model.cells.filters import Conditions, compute_range_shares, count_passing_rows, create_conditions
 from draftmark.model.cells.row_masks import CUT, PASSING, mark_rows, restrict_mask
+from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.format.bins import RANGE_CUT_COUNT
 from draftmark.model.integer_values import convert_to_floats
+from draftmark.model.query.incident_errors import average_shares
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.regions import RangeSet
+from draftmark.model.query.single_numbers import add_repeated_doubles, find_single_values, measure_value_drift
 from draftmark.model.simd.bits import WORD_BITS
 from draftmark.model.window_model import WindowModel
 
@@ -24,6 +27,7 @@ class WindowFilters:
         self.model, self._parent = model, parent
         self._own_shares: dict[int, np.ndarray] = {}
         self._ranges: dict[str, np.ndarray] = dict(parent._ranges) if parent else {}
+        self.has_repeated_doubles: bool = bool(parent and parent.has_repeated_doubles)  # See `add_repeated_doubles`.
         encoding = model.mixture.structure.encoding
         for name, accepted in values.items():
             column = encoding.column_indices[name]
@@ -32,8 +36,9 @@ class WindowFilters:
                 self._own_shares[column][accepted] = 1
             else:
                 ranges = self._ranges[name] = np.array(accepted.ranges, float)
-                unit = encoding.measure_units.get(name, 0.0)
-                self._own_shares[column] = compute_range_shares(model.mixture.fine_bins[column], ranges, unit)
+                bins, unit = model.mixture.fine_bins[column], encoding.measure_units.get(name, 0.0)
+                self._own_shares[column] = compute_range_shares(bins, ranges, unit)
+                self.has_repeated_doubles |= add_repeated_doubles(ranges, bins, self._own_shares[column])
         # The passing share of each fine bin, by column index.
         self.pass_shares: dict[int, np.ndarray] = (parent.pass_shares if parent else {}) | self._own_shares
 
@@ -76,6 +81,20 @@ class WindowFilters:
             if len(counts) > RANGE_CUT_COUNT and counts.sum() > sampling_error:
                 names.append(name)
         return names
+
+    def measure_value_drifts(self, level: int, segments: TimeSegments) -> np.ndarray:
+        """Return [time group]: the deviation of the passing rows, if single numbers drift in the bins of `level`."""
+        mixture, variances = self.model.mixture, np.zeros(segments.group_count)
+        for name, ranges in self._ranges.items():
+            column = mixture.structure.encoding.column_indices[name]
+            if len(find_single_values(ranges, mixture.fine_bins[column])):
+                bins = mixture.structure.encoding.columns[column].levels.map_fine_bins(level)
+                shares = self.pass_shares[column]
+                bin_shares = average_shares(bins, mixture.fine_bins[column].counts, shares).take(bins)
+                deviations = measure_value_drift(self.model.full_sample, name, ranges, shares, bin_shares, segments)
+                rates = [count / self.model.row_count for other, count in self.pass_counts.items() if other != column]
+                variances += (np.prod(rates) * deviations) ** 2
+        return np.sqrt(variances)
 
     def resolve_rows(self, bounds: np.ndarray) -> tuple[np.ndarray, Conditions]:
         """As `mark_rows`, without the rows whose exact values fail. Also return the other columns' conditions."""

@@ -35,6 +35,7 @@ from draftmark.model.query.points import Points
 from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
 from draftmark.model.query.shared_attributes import weigh_shared_families
+from draftmark.model.query.single_numbers import add_moved_rows
 from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.query.window_samples import WindowSample, describe_bins, read_bins
@@ -315,9 +316,25 @@ class WindowPlan:
             errors = IncidentErrors(self.model, part, name, measure.scale, {each: shares[each] for each in columns})
             if errors.excesses.any():
                 errors.add_biases(self._table_time_groups, constants.sum_drift, groups)
-                if has_all_keys:
+                if has_all_keys and measure.column not in columns:
                     errors.add_squares(groups[indices[0]])
+        if columns and self.part_count == 1 and not time_groups.is_whole and self.restriction.ranges:
+            self._add_value_drifts(part, constants, groups)
+        if filters.has_repeated_doubles:  # The sample divides their fine bins as the model does, so it checks no bias.
+            np.maximum(groups["independent_variances"], groups["biases"] ** 2, out=groups["independent_variances"])
         return uses_sample
+
+    def _add_value_drifts(self, part: Part, constants: ErrorConstants, groups: np.ndarray) -> None:
+        if self._value_drifts.any():
+            row_counts = np.bincount(part.key_groups, self.key_table.row_counts.take(part.keys), len(groups))
+            deviations = constants.value_times * np.outer(row_counts / self.model.row_count, self._value_drifts)
+            add_moved_rows(deviations, groups)
+
+    @LazyProperty
+    def _value_drifts(self) -> np.ndarray:
+        tiers = self.family.marginals.tiers
+        level = max(tiers["bin_levels"][tiers["first_key"].searchsorted(self.keys[0], "right") - 1, COUNTS], 0)
+        return self.filters.measure_value_drifts(level, self.restriction.conjunction.segments)
 
     @LazyProperty
     def _selected_share(self) -> float:

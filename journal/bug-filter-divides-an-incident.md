@@ -1,0 +1,37 @@
+# A filter that selected or excluded the rows of an incident divided it in proportion
+
+**Found by** the independent test of answers (a brief incident) and the independent review of answers (one of 900 equally frequent cities).
+
+**How it showed.** With `max_error_met` true: 23.68 ± 0.17 for 21.69 without the origin that had an incident of two hours, and 23.58 ± 0.14 for 22.69
+without a city on the day of its incident. By carrier, 27 of 50 cells missed without a lane.
+
+**Cause.** The totals have fine buckets but no bins, and the series have bins but coarse buckets. All but 15 of the cities shared one bin, so its change
+looked like a common one. The estimate gave the incident to both sides by their rows, and no term allowed for one side holding it.
+
+Separately, a sample that had none of an incident's few rows could replace the nearly exact totals: 22.56 ± 1.0 for 23.73 without an unrelated city.
+Its variance came from the values of all time.
+
+**Fix.** [Incidents](../docs/error-model.md#incidents) are found in the totals. In their time groups only, a bias allows for the part that one side of a filter can
+hold, from the series, the values' own totals, or their rows and the column's extremes. The table's cell expects the incident's squares. No estimate is corrected,
+so these answers are now wide, and `auto` scans.
+
+On 812 queries around planted incidents (2M rows, three seeds, 1 and 40 simulated hosts), the share of missed cells fell from 11.4 to 2.7%, and that of
+misses by over two half-widths from 6.0 to 1.2%.
+
+**Failed attempts.**
+
+| Attempt | Result |
+|---|---|
+| Only adjacent buckets as the baseline | A daily cycle of 20% hid an incident of 8%: a miss by 17 half-widths. |
+| The column's deviation as the noise of a bucket | The incidents themselves inflate it. |
+| An unweighted spread of the buckets | Training gives incidents most of the fine buckets. |
+| Levels with under 12 buckets | A price step looked like an incident on most days. |
+| Only the incident's own buckets | The other hours of its bucket of series missed, on 58% of one query's cells. |
+
+**Open.** An incident within three standard deviations of its bucket's total is not found. One such row moved an hour's mean by 3%, and the answer without its origin missed by 11
+half-widths. Allowing for every deviation of that size would widen such hourly answers from ±0.3% to about ±2%. A cell of a few rows of the incident's own value can miss by many
+half-widths, without `max_error_met`, if one extreme row is most of it.
+
+**Cost.** COST
+
+**Tests.** `tests/model/test_incidents.py`, and the two tests of excluded values in `tests/model/test_unmeasured_structure.py`.
