@@ -16,7 +16,7 @@ hold, from the series, the values' own totals, or their rows and the column's ex
 so these answers are now wide, and `auto` scans.
 
 On 812 queries around planted incidents (2M rows, three seeds, 1 and 40 simulated hosts), the share of missed cells fell from 11.4 to 2.7%, and that of
-misses by over two half-widths from 6.0 to 1.2%.
+misses by over two half-widths from 6.0 to 1.1%. On a real 42-host cluster, none of the review's queries on incidents missed more than 1 of 30 cells.
 
 **Failed attempts.**
 
@@ -32,6 +32,9 @@ misses by over two half-widths from 6.0 to 1.2%.
 half-widths. Allowing for every deviation of that size would widen such hourly answers from ±0.3% to about ±2%. A cell of a few rows of the incident's own value can miss by many
 half-widths, without `max_error_met`, if one extreme row is most of it.
 
-**Cost.** COST
+**Cost.** Against 43fdf67, with the fixes of [merged keys](bug-merged-keys-smooth-the-table.md), of single numbers and of sparse measures: on six suite tables (seed 71, 1M to 2M rows,
+1 and 64 hosts, both states, the same models), the certified share of large cells fell from 49.2 to 49.0%, and by 0.5 points at most. On three tables from a 42-host
+cluster, 519 of 2,059 ordinary queries were certified before and after. The widest 1% of the changes begin at 1.03 times on plain data and 1.35 times on `freight`. The median
+CPU per query is unchanged, and its 95th percentile rose from between 4 and 6 ms to between 6 and 13 ms.
 
 **Tests.** `tests/model/test_incidents.py`, and the two tests of excluded values in `tests/model/test_unmeasured_structure.py`.

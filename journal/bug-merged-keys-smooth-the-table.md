@@ -15,7 +15,8 @@ All other terms added as variances over the 899 keys, although the keys shared t
 the table less the other keys. Smaller groups get their share of the residual as a bias.
 
 On the models of those three trainings, the same queries miss on at most 2 of 30 days, by at most 1.4 half-widths. The daily half-width without
-an ordinary city fell from between 0.5 and 4.4% to 0.1%. Without a city that has an incident, it rose from 0.5 to 7%.
+an ordinary city fell from between 0.5 and 4.4% to 0.1%. Without a city that has an incident, it rose from 0.5 to 7%. In three new trainings
+on the real cluster, 1 of 1,080 days missed.
 
 **Not covered.** A list gets the residual in proportion to its rows, although it may hold more of an incident's few rows. Allowing for that would have made
 a list with 1% of the rows 17 times as wide on such days, so it was not done. Groups that merge pairs of keys are not compared.
