@@ -13,7 +13,7 @@ from draftmark.controller.election import CANDIDATE_COUNT, run_controller_electi
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.membership import is_move_in_progress
 from draftmark.coordinator import records
-from draftmark.coordinator.context import PING_NODE, open_context, register_node
+from draftmark.coordinator.context import PING_NODE, open_context, ping_node, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings, EpochRecord, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -136,7 +136,10 @@ def run_with_fleet(**settings):
             async with Fleet(**settings) as fleet:
                 await test(fleet)
 
-        return lambda: asyncio.run(run_in_fleet())
+        def run_test():
+            asyncio.run(run_in_fleet())
+
+        return run_test
 
     return decorate
 
@@ -156,19 +159,43 @@ async def test_cut_off_controller_is_replaced_and_fenced(fleet):
     assert (await fleet.coordinator.read_entry("key")).value == b"old"
 
 
+async def report_until_takeover(fleet, node_id):
+    while len(fleet.terms) == 1:
+        for context in fleet.contexts.values():
+            await context.silent_nodes.record_report((node_id,))
+        await asyncio.sleep(0.05)
+
+
 @run_with_fleet(controller_timeout_s=60)
 async def test_silence_report_shortens_the_controller_timeout(fleet):
     await fleet.add_nodes(3)
     await wait_until(lambda: fleet.terms)
     (node_id,) = fleet.terms
+    fleet.contexts[node_id].rpc_server.unregister(PING_NODE)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("draftmark.controller.election._EARLY_TIMEOUT_SHARE", 0.005)
-        async with asyncio.timeout(30):
-            while len(fleet.terms) == 1:
-                for context in fleet.contexts.values():
-                    await context.silent_nodes.record_report((node_id,))
-                await asyncio.sleep(0.05)
+        patch.setattr(election, "_EARLY_TIMEOUT_SHARE", 0.005)
+        await asyncio.wait_for(report_until_takeover(fleet, node_id), 30)
     assert [term.silent_node_id for term in fleet.terms.values()] == ["", node_id]
+
+
+@run_with_fleet(controller_timeout_s=60)
+async def test_false_report_suspends_the_shorter_controller_timeout(fleet):
+    await fleet.add_nodes(3)
+    await wait_until(lambda: fleet.terms)
+    (node_id,) = fleet.terms
+    for context in fleet.contexts.values():
+        await context.topology.refresh()
+        await context.silent_nodes.record_report((node_id,))
+        for _ in range(2):  # The second follows the candidate's own ping on their connection.
+            assert await ping_node(context.rpc_client, context.topology.nodes[node_id], 30)
+    fleet.contexts[node_id].rpc_server.unregister(PING_NODE)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(election, "_EARLY_TIMEOUT_SHARE", 0.005)
+        fleet.callback((reporting := asyncio.create_task(report_until_takeover(fleet, node_id))).cancel)
+        await asyncio.wait([reporting], timeout=2.5)
+        assert list(fleet.terms) == [node_id]
+        patch.setattr(election, "_FALSE_REPORT_PENALTY_S", 0)
+        await asyncio.wait_for(reporting, 30)
 
 
 @run_with_fleet(controller_timeout_s=60)
@@ -193,6 +220,32 @@ async def test_only_a_silent_minority_is_reported_and_only_while_a_query_waits(f
         assert not reported_ids
         await register_node(context)
         await wait_until(lambda: reported_ids)
+    assert reported_ids == {"node-2"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report needs most pings answered within one check")
+@run_with_fleet(controller_timeout_s=60)
+async def test_paused_node_is_reported_while_the_other_nodes_answer_slowly(fleet):
+    """Without a report, a query waits for the ordinary timeouts, which exceed the 2 s that a pause may add."""
+    await fleet.add_nodes(3)
+    context, reported_ids, responses = fleet.contexts["node-0"], set(), []
+    await context.topology.refresh()
+    context.silent_nodes.add_listener(reported_ids.add)
+
+    async def answer_after_next_ping(_, node, __):
+        """One of the two live nodes always has a pending ping, and neither has one for over two checks."""
+        response = asyncio.Future()
+        if node.node_id != "node-2":
+            if responses:
+                responses[-1].set_result(True)
+            responses.append(response)
+        return await response
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(silence_monitor, "CHECK_INTERVAL_S", 0.01)
+        patch.setattr(silence_monitor, "ping_node", answer_after_next_ping)
+        fleet.callback(asyncio.create_task(silence_monitor.SilenceMonitor(context, lambda: 1).run()).cancel)
+        await wait_until(lambda: len(responses) > 4 * silence_monitor.SILENT_CHECK_COUNT)
     assert reported_ids == {"node-2"}
 
 

@@ -4,11 +4,15 @@ import asyncio
 import threading
 import time
 
+import pytest
+
+from draftmark.controller import delta_jobs
 from draftmark.controller.election import HEARTBEAT_KEY
 from draftmark.node import hosted_replica, model_builder, model_service, shard_trainer
 from draftmark.storage import shard_store
 from draftmark.tasks import ExpiringLock, cancel_tasks, gather_or_cancel
 from tests.views.harness import TIMEOUT_S, run_scenario
+from tests.views.test_isolation import intercept_builds
 from tests.waiting import wait_until
 
 
@@ -108,3 +112,28 @@ def test_cancelled_gather_lets_each_coroutine_finish_its_cleanup():
 
     asyncio.run(run())
     assert finished == [0, 0.05]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tick is published only with all of its small deltas")
+def test_exact_query_does_not_wait_for_a_slow_delta(tmp_path, monkeypatch):
+    """The deltas are most of a tick's duration on a host that is short of CPU, and a scan uses none of them."""
+    monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 0.2)
+    is_hedged, merger_ids = asyncio.Event(), []
+
+    async def block_delta(node_id, _):
+        merger_ids.append(node_id)
+        if len(merger_ids) > 1:
+            is_hedged.set()
+        await asyncio.Future()
+
+    intercept_builds(monkeypatch, block_delta)
+
+    async def scenario(cluster):
+        tick = await cluster.insert_rows(await cluster.create_table(), 100)
+        query = asyncio.create_task(cluster.views.acquire_view(tick, TIMEOUT_S))
+        await asyncio.wait_for(is_hedged.wait(), TIMEOUT_S)
+        finished, _ = await asyncio.wait([query], timeout=1)
+        await cancel_tasks([query])
+        assert finished
+
+    run_scenario(tmp_path, scenario)

@@ -8,6 +8,7 @@ import asyncio
 import heapq
 import itertools
 import logging
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -15,8 +16,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from draftmark.coordinator.base import Coordinator
-from draftmark.coordinator.context import PING_NODE, ProcessContext
-from draftmark.coordinator.records import CONTROLLER_KEY, ControllerRecord, encode_record
+from draftmark.coordinator.context import PING_NODE, ProcessContext, ping_node
+from draftmark.coordinator.records import CONTROLLER_KEY, ControllerRecord, NodeRecord, encode_record
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.rpc import Empty
@@ -28,6 +29,7 @@ CANDIDATE_COUNT = 5
 _POLLS_PER_TIMEOUT = 6
 _MAX_INTERVAL_S = 1.0  # Of heartbeats and of candidates' polls, so that a lowered timeout applies at once.
 _EARLY_TIMEOUT_SHARE = 1 / 3  # Two heartbeats. It applies while a gateway reports the controller as silent.
+_FALSE_REPORT_PENALTY_S = 60.0  # After a false report, only the whole timeout applies for this long.
 _NODES_PER_TIMEOUT = 500  # The controller calls every shard at once, so its event loop lags more in a larger cluster.
 _STANDBY_POLLS_PER_S = 25  # Over all nodes that are not candidates.
 MAX_COLD_NODE_COUNT = 32  # A new controller connects to this many nodes in a fraction of a second.
@@ -54,14 +56,45 @@ class Resignation(Exception):
         self.successor_id = successor_id
 
 
+class _ReportVerifier:
+    """Finds false reports: those about a controller that answers a ping within the whole timeout.
+
+    The role makes a node the busiest of a large cluster, so each successor would be reported and deposed in turn.
+    """
+
+    def __init__(self, context: ProcessContext) -> None:
+        self._context = context
+        self._refuted_at_s = -math.inf
+        self._pings: dict[str, asyncio.Task[None]] = {}  # By node id.
+        context.silent_nodes.add_listener(self._start_ping)
+
+    @property
+    def has_false_report(self) -> bool:
+        return time.monotonic() - self._refuted_at_s < _FALSE_REPORT_PENALTY_S
+
+    def _start_ping(self, node_id: str) -> None:
+        topology = self._context.topology
+        is_controller = topology.controller is not None and topology.controller.node_id == node_id
+        if not is_controller or node_id in self._pings or node_id not in topology.nodes:
+            return
+        if self._context.node_config.node_id in select_candidates(topology):
+            self._pings[node_id] = asyncio.create_task(self._verify_report(topology.nodes[node_id]))
+            self._pings[node_id].add_done_callback(lambda _: self._pings.pop(node_id))
+
+    async def _verify_report(self, node: NodeRecord) -> None:
+        if await ping_node(self._context.rpc_client, node, _compute_timeout_s(self._context.topology)):
+            self._refuted_at_s = time.monotonic()
+
+
 async def run_controller_election(
     context: ProcessContext, run: Callable[[Term], Awaitable[object]], is_healthy: Callable[[], bool]
 ) -> None:
     """Campaign until cancelled. `run(term)` runs while this node is the controller, and is cancelled on loss."""
+    verifier = _ReportVerifier(context)
     while True:
         standby = asyncio.create_task(_keep_connections_open(context))
         try:
-            term, successor_id = await _win_election(context, is_healthy), ""
+            term, successor_id = await _win_election(context, is_healthy, verifier), ""
         finally:
             standby.cancel()
         logger.info("became the controller in term %d", term.revision)
@@ -112,7 +145,11 @@ async def _keep_connections_open(context: ProcessContext) -> None:
             await asyncio.sleep(_STANDBY_PING_INTERVAL_S)
 
 
-async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool]) -> Term:
+def _compute_timeout_s(topology: Topology) -> float:
+    return topology.settings.controller_timeout_s * max(1, len(topology.nodes) / _NODES_PER_TIMEOUT)
+
+
+async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool], verifier: _ReportVerifier) -> Term:
     """Poll the heartbeat, and take over once it is absent or has been unchanged for the timeout.
 
     Only the sleeps between successful polls count as elapsed time, so neither a coordinator outage nor a pause of
@@ -122,14 +159,14 @@ async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool])
     topology, node_id = context.topology, context.node_config.node_id
     observed_revision, unchanged_s = -1, 0.0
     while True:
-        timeout_s = topology.settings.controller_timeout_s * max(1, len(topology.nodes) / _NODES_PER_TIMEOUT)
+        timeout_s = _compute_timeout_s(topology)
         watched_id = ""
         if node_id in select_candidates(topology):
             controller_id = topology.controller.node_id if topology.controller else ""
-            if controller_id in context.silent_nodes:
-                timeout_s *= _EARLY_TIMEOUT_SHARE
-            else:
+            if controller_id not in context.silent_nodes:
                 watched_id = controller_id
+            elif not verifier.has_false_report:
+                timeout_s *= _EARLY_TIMEOUT_SHARE
             interval_s = min(timeout_s / _POLLS_PER_TIMEOUT, _MAX_INTERVAL_S)
         else:
             interval_s = min(timeout_s, _POLLS_PER_TIMEOUT * _MAX_INTERVAL_S)
