@@ -7,7 +7,7 @@ import pytest
 
 from draftmark.model.training import assembly, variation
 from tests.model.awkward_tables import format_hours, format_query
-from tests.model.error_scenarios import ROW_COUNT, ScenarioTable
+from tests.model.error_scenarios import ROW_COUNT, ScenarioTable, add_distracting_columns
 from tests.model.model_helpers import encode_text, list_misses
 from tests.model.test_unmeasured_structure import assert_covered, train_table
 
@@ -49,3 +49,14 @@ def test_list_of_keys_is_covered_if_their_sample_shows_no_incident(monkeypatch):
     table.values += 0.04 * (table.hours // 1 % 4 == 3)
     codes = ", ".join(f"'{code}'" for code in range(45))
     assert_covered(table, [format_query("value", f"city IN ({codes})", format_hours(h, 1)) for h in range(3, 24, 4)])
+
+
+def test_single_keys_are_covered_after_the_price_change_of_a_class():
+    table = ScenarioTable(np.random.default_rng(1))
+    table.accounts, table.budget_bytes = table.random.integers(0, 50, ROW_COUNT), 400_000
+    table.values = (1 + 3 * table.x) * table.random.lognormal(0, 0.1, ROW_COUNT)
+    table.values *= np.where((table.x <= 0.37) & (table.hours >= 16), 0.8, 1)
+    add_distracting_columns(table)
+    conditions = "x > 0.37", format_hours(16, 8)
+    assert_covered(table, [format_query("value", *conditions, key="account")])
+    assert_covered(table, [format_query("value", *conditions, f"account = {key}") for key in range(20)])

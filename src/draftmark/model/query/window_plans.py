@@ -51,6 +51,7 @@ _MAX_CUT_SHARE = 0.5  # See `_measure_cut_share`.
 _MIN_MERGED_KEY_COUNT = 4  # The margins of fewer keys' variances cover an error that they share.
 _MIN_SUBTRACTED_SHARE = 0.9  # Of a window's rows. Keys that hold it are estimated as the table less the other keys.
 _MAX_COMPARED_CELL_COUNT = 4_000_000  # Of a whole family.
+_MAX_SMALL_FAMILY_KEY_COUNT = 256  # A query on one key of a larger family would cost many times as much.
 _NO_MASK = np.empty((0, 2), np.uint64)
 _NO_KEYS = np.empty(0, np.uint16)
 
@@ -341,12 +342,16 @@ class WindowPlan:
         row_counts = self.key_table.row_counts
         return float(row_counts.take(self.keys).sum(dtype=np.float64) / row_counts.sum(dtype=np.float64))
 
+    def _compares_single_keys(self, measure: ScaledMeasure) -> bool:
+        """Return whether the keys divide their sums by the table's bins of all time, and are few enough to compare."""
+        is_small = len(self.key_table.row_counts) <= _MAX_SMALL_FAMILY_KEY_COUNT
+        return is_small and measure.column >= 0 and bool(self.filtered_columns)
+
     def _count_coarse_rows(self, measure: ScaledMeasure) -> np.ndarray | None:
-        """As `count_coarse_rows`, or None if no group merges keys in a time range."""
+        """As `count_coarse_rows`, or None if the keys are not compared with the table."""
         names = self.key_table.key_codes.keys()
-        if len(names) != 1 or len(self.keys) < _MIN_MERGED_KEY_COUNT or names <= self.restriction.positions.keys():
-            return None
-        if self._time_groups.is_whole:
+        merges_keys = len(self.keys) >= _MIN_MERGED_KEY_COUNT and not names <= self.restriction.positions.keys()
+        if len(names) != 1 or not (merges_keys or self._compares_single_keys(measure)) or self._time_groups.is_whole:
             return None
         has_measure, has_filters = measure.column >= 0, bool(self.filtered_columns)
         return count_coarse_rows(self.model.mixture, self.family_index, self._time_groups, has_measure, has_filters)
@@ -371,7 +376,8 @@ class WindowPlan:
         if row_counts is None or len(row_counts) * groups.shape[1] > _MAX_COMPARED_CELL_COUNT:
             return
         own_counts = row_counts.take(part.keys)
-        indices = np.flatnonzero(np.bincount(part.key_groups, own_counts > 0) >= _MIN_MERGED_KEY_COUNT)
+        min_key_count = 1 if self._compares_single_keys(measure) else _MIN_MERGED_KEY_COUNT
+        indices = np.flatnonzero(np.bincount(part.key_groups, own_counts > 0) >= min_key_count)
         if len(indices):
             shares = np.bincount(part.key_groups, own_counts).take(indices) / row_counts.sum()
             add_residual_biases(self._estimate_family(part, measure, constants), indices, shares, constants, groups)
