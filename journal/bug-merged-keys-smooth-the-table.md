@@ -18,11 +18,15 @@ On the models of those three trainings, the same queries miss on at most 2 of 30
 an ordinary city fell from between 0.5 and 4.4% to 0.1%. Without a city that has an incident, it rose from 0.5 to 7%. In three new trainings
 on the real cluster, 1 of 1,080 days missed.
 
+**Single keys.** After a price cut for one weight class, `AVG(price) WHERE weight > 40` by carrier missed on 14 to 28 of 50 carriers, at half-widths of 1.5%, and the sum of the
+other class on 28 to 31. Their bins were coarser than the table's too. In a family of up to 256 keys, single keys now get their share of the residual, and none of those cells misses.
+Before the cut, up to 7 of 50 still do, by up to 1.5 half-widths, where the residual is within noise. The residual also covers the scenario of `drift`, which now turns `table_trend` off.
+
 **Not covered.** A list gets the residual in proportion to its rows, although it may hold more of an incident's few rows. Allowing for that would have made
 a list with 1% of the rows 17 times as wide on such days, so it was not done. Groups that merge pairs of keys are not compared.
 
-**Cost.** On three tables of 3M rows from a 42-host cluster, 519 of 2,059 ordinary queries were certified before and 520 after. Three became over 1.3 times as wide.
-A query that merges keys also estimates the rest of the family: the slowest took 70 ms of CPU, against 12 ms.
+**Cost.** On three tables of 3M rows from a 42-host cluster, 519 of 2,059 ordinary queries were certified at 43fdf67, and 518 with this fix and [that of incidents](bug-filter-divides-an-incident.md).
+A compared query also estimates the rest of the family. With both fixes, the 95th percentile of CPU rose from between 4 and 6 ms to between 6 and 14 ms, and the slowest query from 12 to 136 ms.
 
 **Tests.** `tests/model/test_merged_keys.py`.
 

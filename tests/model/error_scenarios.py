@@ -214,7 +214,7 @@ def cause_bin_nulls(table):
     return table.format_queries("x < {0}")
 
 
-@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS, "table_trend")
 def cause_drift(table):
     table.accounts //= 5
     table.x = table.random.normal(0.5 + 0.075 * (table.hours // 6 - 1.5), 0.15)
