@@ -37,4 +37,4 @@ half-widths, without `max_error_met`, if one extreme row is most of it.
 cluster, 519 of 2,059 ordinary queries were certified before and after. The widest 1% of the changes begin at 1.03 times on plain data and 1.35 times on `freight`. The median
 CPU per query is unchanged, and its 95th percentile rose from between 4 and 6 ms to between 6 and 13 ms.
 
-**Tests.** `tests/model/test_incidents.py`, and the two tests of excluded values in `tests/model/test_unmeasured_structure.py`.
+**Tests.** `tests/model/test_incidents.py`, and the two tests of excluded values in `tests/model/test_unmeasured_structure.py`. An incident within the noise is expected to fail.

@@ -25,10 +25,14 @@ def test_keys_share_the_incident_of_an_excluded_value(table):
     assert_covered(table, [format_query("value", "depot <> '12'", format_hours(6, 3), key="account")])
 
 
-def test_one_key_holds_the_incident_of_an_excluded_value(table):
+UNDETECTED = pytest.mark.xfail(strict=True, reason="the incident is within the noise of its bucket's total")
+
+
+@pytest.mark.parametrize("excess", [50, pytest.param(20, marks=UNDETECTED)])
+def test_one_key_holds_the_incident_of_an_excluded_value(table, excess):
     depots = np.where(table.accounts == 3, draw_zipf(table.random, 300, ROW_COUNT), 0)
     table.other_columns["depot"] = encode_text(np.where(depots, depots, draw_zipf(table.random, 50, ROW_COUNT)))
-    table.values += 50 * (depots == 70) * select_hours(table, 6, 1)
+    table.values += excess * (depots == 70) * select_hours(table, 6, 1)
     assert_covered(table, [format_query("value", "depot <> '70'", "account = 3", format_hours(6, 1))])
 
 
