@@ -95,3 +95,7 @@ gives 0.392. Six were at a bound or beyond it, to two digits, so the interval co
 
 Single gross misses within the limit were not traced. The one with over 10,000 rows is a carrier of `many_to_many`, streaming on 64 hosts, under filters on the cost and the
 pieces: 8,972 [8,696, 9,256] for 10,628.
+
+All 54 jobs ran again at 2c423dc, with the fixes of the correlations, of [sparse measures](bug-mixture-misplaces-a-sparse-measure.md), of
+[rejected pairs](bug-rejected-pair-holds-the-excess.md) and of merged keys. Coverage was 99.86%, and 99.71% for large cells. As before, 59.1% were certified and 76 queries were refused; no table lost over 0.11 points of
+its certified share. Only the mix of `attack_rare_groups` failed. The 500 hosts were not run again.
