@@ -17,10 +17,12 @@ from draftmark.coordinator.records import TICK_KEY, encode_record, get_epoch_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.node import hosted_replica, replica_host, snapshots
+from draftmark.node.data_directory import ReplicaDirectory
 from draftmark.replication import settings
 from draftmark.replication.override import force_recovery
 from draftmark.replication.survey import survey_nodes
 from draftmark.storage import checkpoints, wal
+from draftmark.storage.data_files import DataFile
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal_segment import SegmentWriter, WalRecord
 from tests.replication.local_cluster import wait_until, with_cluster
@@ -417,6 +419,56 @@ async def test_read_errors_on_every_replica_discard_no_store(cluster, monkeypatc
         await wait_for_problems(cluster, "damaged_replica", 3)
     await cluster.write_rows()
     await cluster.verify_replicas()
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+@with_cluster
+async def test_read_errors_on_two_replicas_discard_one_store_at_a_time(cluster, monkeypatch, is_persistent):
+    async def fail_download(*_):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected")
+
+    def read_ranges(file, ranges):
+        if file.path in unreadable_paths:
+            raise file._create_error("injected", is_read_error=True)
+        return read_intact_ranges(file, ranges)
+
+    await cluster.create_shard("abc")
+    await fill_and_compact(cluster)
+    tick = await cluster.close_tick()
+    await cluster.verify_replicas()
+    unreadable_paths = {path for node_id in "ab" for path in list_store_files(cluster.directory / node_id)}
+    read_intact_ranges = DataFile.read_ranges
+    monkeypatch.setattr(DataFile, "read_ranges", read_ranges)
+    with monkeypatch.context() as patch:
+        patch.setattr(hosted_replica, "download_snapshot", fail_download)
+        for node_id in "ab":
+            with pytest.raises(DraftmarkError, match="injected"):
+                cluster.read_values(node_id, tick)
+        await wait_until(lambda: list(cluster.directory.glob("*/shards/0/corrupt")))
+        await asyncio.sleep(20 * replica_host._CLEANUP_INTERVAL_S)
+        assert len(list(cluster.directory.glob("*/shards/0/corrupt"))) == 1
+        if not is_persistent:
+            await cluster.stop_nodes(*"abc")
+    if is_persistent:
+        await wait_until(lambda: len(list(cluster.directory.glob("*/shards/0/corrupt"))) == 2)
+    else:
+        unreadable_paths.clear()
+        await cluster.start_nodes(*"abc")
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+
+
+@pytest.mark.xfail(strict=True, reason="a marker that is misread once is overwritten as damaged")
+@with_cluster
+async def test_misread_markers_on_every_replica_leave_the_shard_intact(cluster, monkeypatch):
+    await cluster.create_shard("abc")
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes(*"abc")
+    with monkeypatch.context() as patch:
+        patch.setattr(ReplicaDirectory, "read_marker", lambda _: None)
+        await cluster.start_nodes(*"abc")
+    await cluster.stop_nodes(*"abc")
+    assert all(ReplicaDirectory(cluster.directory / key / "shards/0").read_marker().is_intact for key in "abc")
 
 
 @with_cluster

@@ -336,10 +336,13 @@ class ReplicaHost:
         await _hand_over_primaries([hosted])
         if damaged_for_s < _DAMAGE_CHECK_COUNT * _CLEANUP_INTERVAL_S:
             return
+        is_read_error = isinstance(damage, DamagedFileError) and damage.is_read_error
         if hosted.is_only_copy:
-            if not (isinstance(damage, DamagedFileError) and damage.is_read_error):
+            if not is_read_error:
                 await run_disk_io(hosted.directory.mark_damaged)  # A restart does not verify every file.
             raise damage
+        if is_read_error and hosted.state.is_intact and not await self._is_next_to_rebuild(shard_id):
+            return
         if await self._can_rebuild(shard_id):
             await self._close_replica(shard_id, str(damage))
             await self._discard_store(shard_id, damage)
@@ -355,12 +358,26 @@ class ReplicaHost:
         has_primary = any(each.is_primary and each.epoch == self._get_record(shard_id).epoch for each in copies)
         return has_primary or len(copies) > voter_count - compute_write_quorum(voter_count)
 
+    async def _is_next_to_rebuild(self, shard_id: int) -> bool:
+        """Return whether all other voters are intact, and none with a lower node id has a damaged file.
+
+        After a read error the file may be intact, and an election after a restart needs two intact replicas.
+        """
+        statuses = await self._fetch_voter_statuses(shard_id)
+        return len(statuses) == len(set(self._get_record(shard_id).members) - {self._node_id}) and all(
+            each.is_intact and not (each.has_damaged_file and key < self._node_id) for key, each in statuses.items()
+        )
+
     async def _fetch_good_copies(self, shard_id: int) -> list[ReplicaStatus]:
+        statuses = (await self._fetch_voter_statuses(shard_id)).values()
+        return [each for each in statuses if each.is_intact and not each.has_damaged_file]
+
+    async def _fetch_voter_statuses(self, shard_id: int) -> dict[str, ReplicaStatus]:
         """Ask the other voters. A replica reports its damage before it asks, so two cannot rely on each other."""
         voter_ids = set(self._get_record(shard_id).members) - {self._node_id}
         nodes = [self._topology.nodes[key] for key in voter_ids & self._topology.nodes.keys()]
-        statuses = (await survey_nodes(self._node.context, nodes)).get_replica_statuses().values()
-        return [each for each in statuses if each.shard_id == shard_id and each.is_intact and not each.has_damaged_file]
+        statuses = (await survey_nodes(self._node.context, nodes)).get_replica_statuses()
+        return {node_id: each for (key, node_id), each in statuses.items() if key == shard_id}
 
     async def _has_left_shard(self, shard_id: int) -> bool:
         if self._is_assigned(shard_id):
