@@ -134,3 +134,56 @@ def test_read_only_mode_cannot_end_inside_a_savepoint_beyond_the_limit(connectio
 def test_user_with_a_name_that_postgres_reserves_can_be_dropped(connection, requests):
     connection.execute('DROP USER "none"')
     assert len(requests) == 1
+
+
+@pytest.mark.parametrize(
+    ("sql", "error_type"),
+    [
+        ("SET search_path = staging; TRUNCATE t", errors.UndefinedTable),
+        ("SET search_path = ''; DROP TABLE t", errors.UndefinedTable),
+        ("SAVEPOINT s; TRUNCATE t", errors.NoActiveSqlTransaction),
+        ("DISCARD ALL; TRUNCATE t", errors.ActiveSqlTransaction),
+        ("SELECT 1; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; TRUNCATE t", errors.ActiveSqlTransaction),
+        ("BEGIN, READ WRITE; TRUNCATE t; COMMIT", errors.SyntaxError),
+        ("SET TRANSACTION; TRUNCATE t", errors.SyntaxError),
+        ("TRUNCATE t; COMMIT; SAVEPOINT 1", errors.SyntaxError),
+    ],
+)
+def test_session_command_prevents_the_change_as_in_postgres(connection, requests, sql, error_type):
+    with pytest.raises(error_type):
+        connection.execute(sql)
+    assert requests == []
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SET search_path = staging, PUBLIC; TRUNCATE t",
+        """SELECT set_config('search_path', 'staging, "public"', false); TRUNCATE t""",
+        "SET search_path = staging; DROP USER ann",
+        "SELECT 1; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; TRUNCATE t",
+        "SELECT 1; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE; TRUNCATE t",
+        "SET draftmark.timeout_ms = 5000; BEGIN; SAVEPOINT s; TRUNCATE t; COMMIT",
+    ],
+)
+def test_valid_session_command_allows_the_change(connection, requests, sql):
+    connection.execute(sql)
+    assert len(requests) == 1
+
+
+def test_discard_all_in_a_block_keeps_the_default_read_only_mode(connection, requests):
+    connection.execute("SET default_transaction_read_only = on")
+    connection.execute("BEGIN")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        connection.execute("DISCARD ALL")
+    connection.execute("COMMIT")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute("TRUNCATE t")
+    assert requests == []
+
+
+@pytest.mark.xfail(strict=True, reason="sqlglot accepts type aliases and white space that PostgreSQL does not")
+@pytest.mark.parametrize("sql", ["DELETE FROM t WHERE x::string = '1'", "DELETE FROM t\N{NO-BREAK SPACE}"])
+def test_deletion_with_a_name_that_postgres_cannot_resolve_is_refused(connection, requests, sql):
+    with pytest.raises(psycopg.Error):
+        connection.execute(sql)

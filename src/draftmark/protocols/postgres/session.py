@@ -31,7 +31,7 @@ from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement, split_statements
 from draftmark.protocols.postgres.transactions import Transaction
 from draftmark.protocols.postgres.types import Oid, ResultColumn
-from draftmark.sql.parsing.statements import is_irreversible
+from draftmark.sql.parsing.statements import DropUser, is_irreversible
 from draftmark.sql.parsing.tokens import check_postgres_syntax
 from draftmark.sql.time_zones import load_time_zone
 from draftmark.table_sizes import count_slice_rows
@@ -66,6 +66,7 @@ class _Portal:
     result: Result | None = None
     row_offset: int = 0
     is_last: bool | None = None  # Whether a commit follows the statement. None until a later message tells.
+    is_in_implicit_block: bool = False  # Whether its Query message has other statements.
 
 
 def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Sequence[Sequence[Any]]]:
@@ -174,17 +175,20 @@ class Session:
         has_change = any(statement.keyword in _DDL_KEYWORDS for statement in statements)
         for statement in statements if has_change and len(statements) > 1 else statements[1:]:
             if commands.is_session_command(statement):
-                commands.parse_command(statement.bind_parameters([]))
+                commands.parse_command(sql := statement.bind_parameters([]))
+                is_postgres_syntax = True
             else:
                 query = parse_copy(statement.bind_parameters([])).query if statement.keyword == "copy" else statement
                 await self._executor.parse_statement(query, [])
-                if has_change and query.keyword in (*QUERY_KEYWORDS, "explain"):
-                    sql = query.bind_parameters([])
-                    await self._executor.run_sql_work(partial(check_postgres_syntax, sql), len(sql))
+                sql, is_postgres_syntax = query.bind_parameters([]), query.keyword in (*QUERY_KEYWORDS, "explain")
+            if has_change and is_postgres_syntax:
+                await self._executor.run_sql_work(partial(check_postgres_syntax, sql), len(sql))
             await asyncio.sleep(0)
         for current, following in zip_longest(statements, statements[1:]):
             is_last = following.keyword in ("commit", "end") if following else not self._transaction.is_in_block
-            portal = _Portal(_PreparedStatement(current, []), [], [], is_last=is_last)
+            portal = _Portal(
+                _PreparedStatement(current, []), [], [], is_last=is_last, is_in_implicit_block=len(statements) > 1
+            )
             await self._execute_portal(portal, max_row_count=0, is_simple=True)
 
     def _send_ready(self) -> None:
@@ -355,7 +359,7 @@ class Session:
     async def _run_statement(self, statement: Statement, portal: _Portal) -> Result:
         keyword = statement.keyword
         if commands.is_session_command(statement):
-            return self._run_command(statement.bind_parameters(portal.literals))
+            return self._run_command(statement.bind_parameters(portal.literals), portal.is_in_implicit_block)
         if keyword in _DDL_KEYWORDS:
             await self._check_change(statement, portal)
         result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
@@ -368,8 +372,10 @@ class Session:
         if needs_commit and portal.is_last is None:
             portal.is_last = not self._transaction.is_in_block and await self._is_sync_next()
         self._transaction.check_change(statement.keyword.upper(), needs_commit, bool(portal.is_last))
+        if needs_commit and not isinstance(parsed, DropUser):
+            self._settings.require_public_schema(statement.keyword.upper())
 
-    def _run_command(self, sql: str) -> Result:
+    def _run_command(self, sql: str, is_in_implicit_block: bool = False) -> Result:
         match commands.parse_command(sql):
             case commands.SetValues(tag, values, is_local):
                 for name, value in values.items():
@@ -399,6 +405,8 @@ class Session:
                 self._get_prepared_statement(name)
                 del self._prepared_statements[name]
                 return Result("DEALLOCATE")
+            case commands.ResetAll("DISCARD ALL") if self._transaction.is_in_block or is_in_implicit_block:
+                raise PostgresError(SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
             case commands.ResetAll(tag):
                 self._settings.reset_all()
                 if tag == "DISCARD ALL":

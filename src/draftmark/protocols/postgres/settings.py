@@ -110,8 +110,8 @@ _SETTINGS = {
         _Setting("bytea_output", "hex", _allow_only("hex")),
         _Setting(READ_ONLY_SETTING, "off", _normalize_boolean),  # Always local: starts from the next one.
         _Setting(f"default_{READ_ONLY_SETTING}", "off", _normalize_boolean, is_reported=True),
-        # These have no effect: there is one schema, there are no locks or transactions, and floats lose no digit.
-        _Setting("search_path", '"$user", public'),
+        _Setting("search_path", '"$user", public'),  # There is one schema; see `require_public_schema`.
+        # These have no effect: there are no locks or transactions, and floats lose no digit.
         _Setting("extra_float_digits", "1"),
         _Setting("lock_timeout", "0", _normalize_duration),
         _Setting("idle_in_transaction_session_timeout", "0", _normalize_duration),
@@ -184,11 +184,20 @@ class Settings:
             message = f'invalid value {(value or "")[:80]!r} for parameter "{setting.name}": {error}'
             raise PostgresError(SqlState.INVALID_PARAMETER_VALUE, message) from None
         if (setting.name, value) == (READ_ONLY_SETTING, "off") and self.values[setting.name] == "on":
-            self._check_read_write_allowed()
+            self._check_mode_change("READ WRITE")
+        if setting.name == "transaction_isolation" and is_local and value != self.values[setting.name]:
+            self._check_mode_change("ISOLATION LEVEL")
         self._local_values.pop(setting.name, None)
         is_local = is_local or setting.name == READ_ONLY_SETTING
         (self._local_values if is_local else self._session_values)[setting.name] = value
         self._apply_values()
+
+    def require_public_schema(self, command: str) -> None:
+        """Refuse `command` if PostgreSQL would look for its table only in other schemas."""
+        search_path = self.values["search_path"]
+        if "public" not in (name.strip(' "').lower() for name in search_path.split(",")):
+            message = f'{command} needs a search_path with "public", which has every table, not {search_path[:80]!r}'
+            raise PostgresError(SqlState.UNDEFINED_TABLE, message)
 
     def reset_all(self) -> None:
         self._session_values = dict(self._defaults)
@@ -220,9 +229,9 @@ class Settings:
             if _find_setting(name).is_reported and previous.get(name) != value
         }
 
-    def _check_read_write_allowed(self) -> None:
+    def _check_mode_change(self, mode: str) -> None:
         if self.has_query or self.has_savepoint:
-            message = "READ WRITE must precede the transaction's first query, and cannot be set inside a savepoint"
+            message = f"{mode} must precede the transaction's first query, and cannot be set inside a savepoint"
             raise PostgresError(SqlState.ACTIVE_TRANSACTION, message)
 
     def _apply_values(self) -> None:

@@ -54,6 +54,8 @@ class Transaction:
 
     def control_savepoint(self, command: ControlSavepoint) -> list[bytes]:
         """Return the notices for the client."""
+        if not self.is_in_block:
+            raise PostgresError(SqlState.NO_ACTIVE_TRANSACTION, "savepoints can only be used in transaction blocks")
         if command.tag == "SAVEPOINT":
             self._savepoints.append((command.name, self._settings.take_snapshot()))
             self._has_dropped_savepoint |= len(self._savepoints) > MAX_SAVEPOINT_COUNT
