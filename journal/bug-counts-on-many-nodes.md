@@ -23,4 +23,4 @@ width and were within the bounds of the acknowledgements.
 
 **Open: the run failed `progress`.** After the controller's pause of 11.5 s, the controller changed four more times, and a batch
 was visible only after 82 s. Answers were `stale`, and inserts got 429. After 90 s, 13 shards were still under-replicated, so the last
-two scenarios did not run. The load average was 290, and calls to etcd timed out. The cause is not established.
+two scenarios did not run. The load average was 290, and calls to etcd timed out. [Later runs](bug-busy-controller-deposed.md) traced the stall to lack of CPU, and such failovers to false reports.

@@ -235,3 +235,36 @@ With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended
 | Seeds 2117 and 2118, on shared cores | About 3ae59de | 2 each | Clean |
 | Seed 2117, on shared cores | About 3ae59de | 9 | **`retention`**, by 2.5 s: [open](bug-retention-waits-for-lagging-shard.md). A time limit cut its last phase, so its two `progress` violations are inconclusive. |
 | Seed 1911 | c292406 | 54 | **`progress`**, in `cut-coordinator-gateway-one-way` and `cut-node-controller-one-way`: exact queries failed or timed out, and visibility took 15.1 s. No safety rule was violated. Both fell within three minutes in which two test suites used the host's other cores and its disk, and in which the other faults were slow too. That this was the cause is not shown. |
+
+### The failed run of seed 1911
+
+These are all runs of the search for [its cause](bug-slow-ticks.md#the-run-of-seed-1911-at-c292406), and for that of the [stall on 260 nodes](bug-busy-controller-deposed.md).
+Other work used the host's other cores. All but the marked one had a hook that times each phase of a tick. No safety rule was violated.
+
+Seed 1911 at 43fdf67, with `cut-coordinator-gateway-one-way` and `cut-node-controller-one-way`. The four runs on two cores ran at once, with the training slots and niceness of eight cores.
+
+| Cores | Condition | Result |
+|---|---|---|
+| 8 | None | Clean; exact queries of up to 1.8 s |
+| 8 | 100 ms added to each sync of nodes and gateways | **`progress`**: the status reported slow disks for 90 s, so the second cut did not run. 6.1 s in the first, when new shards held their first elections. |
+| 3 | None | Clean; 5.7 s |
+| 8 | First 50 s of load without a fault, and about 14M rows in each of two tables | Clean; 2.9 s |
+| 2 | None | **`progress`**: exact queries timed out in the second cut |
+| 2 | Deltas are hedged after 10 s | **`progress`**: the same |
+| 2 | No niceness | **`progress`**: in both cuts |
+| 2 | Both changes | **`progress`**: in both cuts, and visibility took 21.9 s |
+
+Seed 6701 on eight cores, with `--light-load --mean-row-count 4000` and one host per node. The five scenarios are `kill-gateway`, `kill-controller`, `pause-node`,
+`pause-gateway` and `pause-controller`.
+
+| Source | Nodes | Scenarios | Result |
+|---|---|---|---|
+| 43fdf67 | 190 | `pause-controller`, `pause-node` | Clean. Visibility took 15.3 s, and exact queries passed 8 s, which no rule forbids in a pause. |
+| 43fdf67 | 260 | Five | **`progress`**: not healthy within 90 s of the first. Visibility took 42 s, and a live controller was deposed. |
+| 43fdf67 | 190 | Five | Clean; 13.5 s, and exact queries passed 8 s |
+| 43fdf67, without periodic checkpoints | 260 | Five | **`progress`**: not healthy within 90 s of the second; 29.7 s. Two live controllers were deposed. |
+| The same, with the change of 46655a1 | 260 | Five | **`progress`**: not healthy within 90 s before the first. The controller stayed. |
+| 46655a1 | 120 | Five | Clean; 4.0 s. Two exact queries that overlapped the controller's pause took 5.9 and 5.5 s. Both went through the gateway whose own pause had just ended. |
+
+One run of seed 1911 at 46655a1, on eight cores and without the hook, was clean, with exact queries of up to 3.2 s. It had `pause-controller` twice, `kill-controller`,
+`pause-node`, `cut-gateway-controller`, the two one-way cuts and `pause-controller`. Each paused controller was replaced within 1.3 s.
