@@ -86,6 +86,15 @@ def test_refined_answer_lists_the_exact_groups_and_times(session, shipments_tabl
     assert [row[0] for row in refined["rows"]] == [row[0] for row in exact["rows"]]
 
 
+@pytest.mark.parametrize("refused_output", ["", ", MAX(note)"])
+def test_auto_scans_each_row_of_float_totals_that_cancel(session, refused_output):
+    table, random = session.create_table("started FLOAT8, ended FLOAT8, note TEXT"), np.random.default_rng(1)
+    started, durations = 1.8e12 + random.random(8000), random.integers(0, 8, 8000) / 16
+    watermark = session.insert_columns(table, started=started, ended=started + durations, note=["a"] * 8000)
+    answer = session.run_query(f"SELECT SUM(ended - started){refused_output} FROM {table}", min_watermark=watermark)
+    assert answer["rows"][0][:3] == [durations.sum()] * 3
+
+
 def test_auto_scans_what_the_models_refuse(session):
     table = session.create_table("note TEXT")
     session.insert_columns(table, note=(np.arange(400_000) % 1000).astype(str))

@@ -273,3 +273,57 @@ def test_top_identifiers_allow_for_a_leader_that_the_sample_missed():
 def test_result_without_a_certain_claim_needs_no_proof(sql):
     _, low, high = build_table().answer_from_models(sql).table.to_pylist()[0].values()
     assert low < build_table().answer_from_rows(sql).table[0][0].as_py() < high
+
+
+@cache
+def build_span_table(state):
+    random = np.random.default_rng(1)
+    started = 1.8e12 + random.random(ROW_COUNT).round(2)
+    billed = random.integers(1, 5000, ROW_COUNT) / 100 + random.integers(1, 5000, ROW_COUNT) / 100
+    columns = {
+        "lane": random.integers(0, 4, ROW_COUNT),
+        "started": started,
+        "ended": started + random.integers(0, 60, ROW_COUNT) / 100,
+        "billed": billed,
+        "paid": billed.round(2),
+    }
+    return LocalTable.build_in_state(state, *infer_table(columns, "lane"))
+
+
+@pytest.mark.parametrize("state", ["settled", "points"])
+@pytest.mark.parametrize(
+    "aggregate",
+    [
+        "SUM(ended - started)",
+        "AVG(ended - started)",
+        "AVG(started - 1.8e12)",
+        "SUM(abs(started - 1800000000000.4))",
+        "AVG(ended::numeric - started::numeric)",
+        "AVG(started::numeric - 1800000000000)",
+        "SUM(billed - paid)",
+    ],
+)
+def test_float_totals_that_cancel_have_the_width_of_their_rounding(state, aggregate):
+    table, sql = build_span_table(state), f"SELECT {aggregate} AS a FROM events GROUP BY lane ORDER BY lane"
+    answers = table.answer_from_models(sql), table.answer_from_rows(sql)
+    for row, expected in zip(*(answer.table.to_pylist() for answer in answers), strict=True):
+        assert row["a_low"] < expected["a"] < row["a_high"]
+
+
+def test_float_totals_that_do_not_cancel_stay_exact():
+    answer = build_span_table("settled").answer_from_models("SELECT SUM(2 * billed - paid), AVG(paid - 9) FROM events")
+    assert answer.max_relative_error == 0
+
+
+def test_scan_subtracts_the_numeric_casts_of_floats_in_each_row():
+    table, sql = build_span_table("points"), "SELECT AVG(ended::numeric - started::numeric) AS a FROM events"
+    expected = (table.rows["ended"].to_numpy() - table.rows["started"].to_numpy()).mean()
+    assert table.answer_from_rows(sql).table["a"][0].as_py() == pytest.approx(expected, rel=1e-4)
+
+
+@pytest.mark.parametrize("condition", ["billed + 50 <> paid + 50", "billed + paid = paid + paid", "billed - paid > 0"])
+def test_cube_does_not_ignore_the_rounding_in_a_comparison(condition):
+    table, sql = build_span_table("settled"), f"SELECT COUNT(*) AS a FROM events WHERE {condition}"
+    (row,), (expected,) = table.answer_from_models(sql).table.to_pylist(), table.answer_from_rows(sql).table.to_pylist()
+    assert row["a_low"] <= expected["a"] <= row["a_high"]
+    assert (row == expected) == condition.endswith("> 0")

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from functools import partial
@@ -48,6 +48,7 @@ class PlannedQuery:
     request: QueryRequest
     schema: TableSchema
     plan: SelectPlan
+    plan_scan: Callable[[], Awaitable[SelectPlan]]  # As in mode exact, which does not split a sum of floats into terms.
     arrival_time: float  # By time.monotonic().
     backlog_entry: BacklogEntry
     now: datetime | None = None  # The value of now(), if `plan` uses it.
@@ -61,6 +62,13 @@ def get_timeout_s(request: QueryRequest, default_s: float) -> float:
 def label_result(table: pa.Table, request: QueryRequest, view: ServedView, command: str) -> QueryResult:
     lagging_shards = _format_lagging_shards(view.lagging_shards)
     return QueryResult(table, format_watermark(view.tick), request.confidence, command, view.status, lagging_shards)
+
+
+def _replace_plan(query: PlannedQuery, plan: SelectPlan) -> PlannedQuery:
+    """Also apply the request's options for group ids to `plan`."""
+    if query.request.include_group_ids or query.request.group_ids is not None:
+        plan = dataclasses.replace(plan, stage=request_group_ids(plan.stage, query.request.group_ids))
+    return query if plan is query.plan else dataclasses.replace(query, plan=plan)
 
 
 class QueryRunner:
@@ -79,9 +87,7 @@ class QueryRunner:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "lagging_shards requires as_of")
         if request.group_ids is not None and request.mode != "exact":
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, 'group_ids requires mode "exact"')
-        if request.include_group_ids or request.group_ids is not None:
-            stage = request_group_ids(query.plan.stage, request.group_ids)
-            query = dataclasses.replace(query, plan=dataclasses.replace(query.plan, stage=stage))
+        query = _replace_plan(query, query.plan)
         result = await (self._run_exact(query) if request.mode == "exact" else self._run_on_models(query))
         self._metrics.record_query(request.mode, result, time.monotonic() - query.arrival_time)
         return result
@@ -281,6 +287,9 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
     if source.is_scan_preferred and query.request.mode == "auto" and not result.max_error_met:
         with contextlib.suppress(DraftmarkError):
             return await _scan_instead(query, source, DraftmarkError(ErrorCode.NEEDS_EXACT, "max_error is not met"))
+    if job.row_count and query.request.mode == "auto" and not result.max_error_met and await _splits_float_sums(query):
+        with contextlib.suppress(DraftmarkError):  # Refining the terms cannot remove their rounding.
+            return await _scan_instead(query, source, DraftmarkError(ErrorCode.TIMEOUT, "max_error is not met"))
     if source.max_error and source.is_fully_refined and not result.max_error_met and time.monotonic() < job.deadline:
         # An outer query's arithmetic or selection can miss max_error although each of its inputs meets it.
         retried = await _execute_plan(query, dataclasses.replace(source, max_error=0.0), view.status)
@@ -288,9 +297,13 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
     return result
 
 
+async def _splits_float_sums(query: PlannedQuery) -> bool:
+    return (await query.plan_scan()).aggregations != query.plan.aggregations
+
+
 async def _scan_instead(query: PlannedQuery, source: ModelSource, refusal: DraftmarkError) -> QueryResult:
     """Raise `refusal` if the scan does not fit the timeout or the scan budget."""
-    job, view = source.job, source.view
+    job, view, query = source.job, source.view, _replace_plan(query, await query.plan_scan())
     needs_scan = refusal.code is ErrorCode.NEEDS_EXACT
     if needs_scan and query.request.timeout_ms is None and not source.engines.refiner.is_saturated():
         deadline = max(job.deadline, job.start_time + DEFAULT_FALLBACK_TIMEOUT_S)

@@ -235,7 +235,10 @@ class GatewayService:
         async def run_query(schemas: list[TableSchema]) -> QueryResult:
             plan, (schema, *others) = await _plan_select(select, request, now, schemas), schemas or [NO_TABLE]
             clock_value = now if plan.reads_clock else None
-            query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, clock_value, tuple(others))
+            plan_scan = partial(_plan_select, select, replace(request, mode="exact"), now, schemas)
+            query = PlannedQuery(
+                request, schema, plan, plan_scan, arrival_time, backlog_entry, clock_value, tuple(others)
+            )
             run = self._query_runner.explain_query if isinstance(statement, Explain) else self._query_runner.run_query
             try:
                 result = await run(query)

@@ -47,6 +47,13 @@ def is_null_test(predicate: Predicate) -> bool:
     return isinstance(predicate, RangeCondition) and predicate.ranges == ((None, None),) and not predicate.matches_null
 
 
+def _count_operands(node: RowExpression) -> int:
+    """Count the occurrences of columns and of nonzero constants in an expression of polynomials."""
+    if node.name == "constant":
+        return int(float(str(node.parameter)) != 0)
+    return int(node.name == "column") + sum(map(_count_operands, node.arguments))
+
+
 def _apply_formula(statistics: np.ndarray, formula: Formula) -> np.ndarray:
     return (statistics[:, list(formula)] * list(formula.values())).sum(1)
 
@@ -137,8 +144,9 @@ class CubeReader:
         if difference.pop((), 0) or difference.keys() != {(name,) for name in names}:
             return None
         first, second = (difference[name,] * 10 ** self._layout.measure_scales[name] for name in names)
-        # Any other factor than 1 would round a float.
-        is_rounded = abs(first) != 1 and comparison.expression.arguments[0].type == SqlType.DOUBLE
+        # Any other arithmetic than the difference of the two columns would round a float.
+        is_float = comparison.expression.arguments[0].type == SqlType.DOUBLE
+        is_rounded = is_float and (abs(first) != 1 or _count_operands(comparison.expression) != 2)
         if first != -second or is_rounded or not (selection := self._select_statistics(COMPARISONS, condition)):
             return None
         (statistics, keys), start = selection, locate_comparison(*map(self._measures.index, names))

@@ -46,6 +46,7 @@ from draftmark.sql.expressions import (
     SqlType,
     build_invalid_error,
     build_needs_exact_error,
+    create_call,
     walk_expression,
 )
 from draftmark.table_sizes import measure_decoded_array
@@ -55,6 +56,8 @@ _MONOTONIC_OPERATORS = frozenset(
     {"+", "-", "*", "/", "<", "<=", ">", ">=", "not", "floor", "ceil", "round", "cast", "sqrt", "ln", "log", "exp"}
     | {"bucket", "unscale", "limit_digits", "count_days", "shortest_decimal"}
 )
+_MAX_CANCELLATION_RATIO = 1000  # A sum that is no smaller than its terms by this ratio is as precise as a scan's.
+_TOTAL_ROUNDING_SHARE = 2.0**-31  # Of a float total: 2^22 additions that all round in one direction.
 _TEXT_CHUNK_BYTES = 1 << 20  # Operations on arrays of Python strings hold the GIL, and so delay other queries.
 
 
@@ -190,6 +193,16 @@ def _evaluate_numeric_call(call: Call, operands: list[Vector], is_active: np.nda
     return result
 
 
+def _add_totals(call: Call, totals: list[Vector], is_active: np.ndarray) -> Vector:
+    """Each of the float `totals` was rounded while its rows were added, which matters where they cancel."""
+    addition = create_call("+", call.arguments[:2], call.type)
+    result = reduce(lambda left, right: _evaluate_strict_call(addition, [left, right], is_active), totals)
+    magnitudes = sum(np.abs(total.values) for total in totals) * ~result.is_always_null
+    errors = np.where(magnitudes > _MAX_CANCELLATION_RATIO * np.abs(result.values), magnitudes, 0)
+    errors *= _TOTAL_ROUNDING_SHARE
+    return result._replace(low=result.low - errors, high=result.high + errors) if errors.any() else result
+
+
 def _test_truth(vector: Vector, truth_value: bool = True) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return where a condition has `truth_value`: by its estimate, certainly and possibly."""
     if truth_value:
@@ -279,6 +292,8 @@ def _evaluate_node(expression: Expression, frame: Frame, is_active: np.ndarray) 
             if first.is_exact
             else Vector(values, is_null, low, high, is_null, is_null)
         )
+    if expression.name == "add_totals":
+        return _add_totals(expression, operands, is_active)
     if expression.name == "unless_empty":
         if has_decimals(operands, expression.arguments):
             first, _ = operands = convert_to_exact(operands, expression.arguments) or operands

@@ -137,6 +137,17 @@ def _add_values(values: list[Expression]) -> Expression:
     return reduce(lambda left, right: build_arithmetic("+", left, right), values)
 
 
+def _can_cancel_floats(value: Expression, form: LinearForm) -> bool:
+    """Return whether `form`, that of `value`, has several terms whose aggregates are rounded as floats."""
+    has_floats = any(each.type in FLOAT_TYPES for each in (value, *form.coefficients))
+    return has_floats and bool(form.coefficients) and len(form.coefficients) + bool(form.constant) > 1
+
+
+def _add_float_totals(terms: list[Expression]) -> Expression:
+    """Add DOUBLE PRECISION aggregates. Where they cancel, the result has the width of their rounding."""
+    return create_call("add_totals", tuple(terms), SqlType.DOUBLE)
+
+
 def _split_values(call: Call) -> list[Branch]:
     """Return a branch for each result of an aggregate's operand other than NULL, under the aggregate's filter."""
     operand, condition = call.arguments
@@ -224,8 +235,8 @@ class MeasurePlanner:
     def _get_form(self, function: str, value: Expression) -> LinearForm:
         """Return `value` as a linear combination of numeric columns or, failing that, of one row expression."""
         form = extract_linear_form(value)
-        is_rounded = value.type in FLOAT_TYPES or function == "percentile"
-        if self._is_exact and is_rounded and len(form.coefficients) + bool(form.constant) > 1:
+        is_interpolated = function == "percentile" and len(form.coefficients) + bool(form.constant) > 1
+        if self._is_exact and (is_interpolated or _can_cancel_floats(value, form)):
             # Large terms could cancel after their aggregates have been rounded.
             return LinearForm({approximate_number(value): Fraction(1)}, Fraction(0))
         has_plain_terms = all(type(term) is TableColumn and term.type in NUMBER_TYPES for term in form.coefficients)
@@ -266,16 +277,21 @@ class MeasurePlanner:
         if function == "percentile" and term.type is SqlType.WIDE_INTEGER:
             term = build_cast(term, SqlType.DOUBLE)
         measure = self.add_measure(function, term, branch.condition, 1 - fraction if slope < 0 else fraction)
+        if function == "avg" and _can_cancel_floats(branch.value, form):
+            terms = [_scale_value(measure, slope, SqlType.DOUBLE), _build_number(form.constant, SqlType.DOUBLE)]
+            return _add_float_totals(terms)
         value = _scale_value(measure, abs(slope) if function == "stddev" else slope, call.type)
         if function == "stddev" or form.constant == 0:
             return value
         return build_arithmetic("+", value, _build_number(form.constant, call.type))
 
     def _expand_sum(self, call: Call, branches: list[Branch]) -> Expression:
-        result_type = SqlType.DOUBLE if call.type in FLOAT_TYPES else get_aggregate_type("sum", call.arguments[0].type)
+        forms = [self._get_form("sum", branch.value) for branch in branches]
+        can_cancel = any(map(_can_cancel_floats, (branch.value for branch in branches), forms))
+        add_terms, is_float = _add_float_totals if can_cancel else _add_values, can_cancel or call.type in FLOAT_TYPES
+        result_type = SqlType.DOUBLE if is_float else get_aggregate_type("sum", call.arguments[0].type)
         terms: list[Expression] = []
-        for condition, value in branches:
-            form = self._get_form("sum", value)
+        for (condition, _), form in zip(branches, forms, strict=True):
             # A row counts only if none of the expression's columns is NULL.
             for column, coefficient in form.coefficients.items():
                 others = [build_is_not_null(other) for other in form.coefficients if other != column]
@@ -290,7 +306,7 @@ class MeasurePlanner:
                 )
                 terms.append(_scale_value(measure, form.constant, result_type))
         if len(branches) == 1 and type(branches[0].value) is not Constant:
-            return _add_values(terms)
+            return add_terms(terms)
         zero = build_cast(Constant(0, SqlType.BIGINT), result_type)
-        total = _add_values([build_coalesce((term, zero)) for term in terms] or [zero])
+        total = add_terms([build_coalesce((term, zero)) for term in terms] or [zero])
         return build_unless_empty(total, self._count_values(call))

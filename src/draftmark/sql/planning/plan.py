@@ -280,7 +280,7 @@ def collect_measures(expression: Expression, source: StageSource) -> frozenset[M
 def _can_lose_width(expression: Expression, source: StageSource) -> bool:
     if type(expression) is not Call:
         return False
-    is_continuous = expression.name in ("+", "-", "*", "unscale", "sqrt", "lookup") or (
+    is_continuous = expression.name in ("+", "add_totals", "-", "*", "unscale", "sqrt", "lookup") or (
         expression.name in ("/", "cast") and expression.type in FRACTIONAL_TYPES
     )
     if is_continuous:
