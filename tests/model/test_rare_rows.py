@@ -156,6 +156,45 @@ def test_average_duration_allows_for_unsampled_placeholder_dates(state):
         assert table.list_cells(sql.format("paid"))[0].relative_half_width < 0.02
 
 
+@pytest.mark.parametrize("state", ["settled", "streaming"])
+def test_quotient_allows_for_unsampled_small_divisors(state):
+    for seed in SEEDS:
+        random = np.random.default_rng(seed)
+        distances = replace_rows(random, random.uniform(100, 900, ROW_COUNT), 0, 5000)
+        columns = {
+            "cost": random.uniform(50, 100, ROW_COUNT),
+            "distance": replace_rows(random, distances.copy(), 0.001, 4),
+            "credit": replace_rows(random, -random.uniform(100, 900, ROW_COUNT), -0.001, 4),
+            "weight": distances,
+        }
+        table = JoinedTable(state, columns)
+        assert_no_miss(
+            table,
+            "SELECT AVG(cost / nullif(distance, 0)) FROM events",
+            "SELECT SUM(cost / distance) FROM events WHERE distance > 0",
+            "SELECT AVG(cost / (2 * credit)) FROM events",
+        )
+        assert table.list_cells("SELECT AVG(cost / nullif(weight, 0)) FROM events")[0].relative_half_width < 0.02
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no column shows that its difference from another is rare"
+)
+@pytest.mark.parametrize("term", ["extract(epoch from done - ts)", "100 / (revenue - rebate)"])
+def test_average_allows_for_unsampled_extreme_differences(term):
+    random = np.random.default_rng(1)
+    times = START_US + np.sort(random.integers(0, 1400 * HOUR_US, ROW_COUNT))
+    durations_s = replace_rows(random, random.integers(50, 70, ROW_COUNT), 20 * 86_400, 4)
+    revenues = random.uniform(100, 200, ROW_COUNT)
+    columns = {
+        "ts": convert_times(times),
+        "done": convert_times(times + durations_s * 10**6),
+        "revenue": revenues,
+        "rebate": revenues - replace_rows(random, 0.9 * revenues, 0.001, 4),
+    }
+    assert_no_miss(JoinedTable("settled", columns), f"SELECT AVG({term}) FROM events")
+
+
 @pytest.mark.parametrize("sign", [1, -1])
 @pytest.mark.parametrize("distribution", ["lognormal", "exponential"])
 def test_point_mass_at_the_bound_of_a_filter(sign, distribution):

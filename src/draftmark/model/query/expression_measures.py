@@ -33,7 +33,7 @@ from draftmark.model.query.point_expressions import (
     evaluate_points,
     match_points,
 )
-from draftmark.model.query.point_measures import compute_noise_scale, index_listed_groups
+from draftmark.model.query.point_measures import compute_noise_scale, index_listed_groups, list_known_values
 from draftmark.model.query.points import wrap_exact_values
 from draftmark.model.query.ratios import MIN_POINT_COUNT, Ratio, compute_typical_size
 from draftmark.model.query.table_index import TableIndex, build_exact_error
@@ -226,7 +226,8 @@ class _SampledMeasure:
         sizes = np.zeros(len(self._multiplicities))
         if not (expression and self._measure.function != "count" and self._multiplicities.any() and len(points.groups)):
             return sizes
-        for names, candidates in list_isolated_values(evaluation.index, self._plan, expression).items():
+        list_values = partial(list_known_values, evaluation, self._plan, points=points)
+        for names, candidates in list_isolated_values(evaluation.index, self._plan, expression, list_values).items():
             residuals = measure_residuals(evaluation.index, expression, points, names, candidates, control, ratio)
             if (
                 len(names) == 1

@@ -1,6 +1,6 @@
-"""The values of an expression's inputs that the sampled values say nothing about: keys, and placeholder times."""
+"""The values of an expression's inputs that the sampled values say nothing about: keys, placeholders and divisors."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -22,14 +22,15 @@ from draftmark.storage_types import StorageType
 
 _MAX_POINT_COUNT, _MAX_EVALUATION_COUNT = 64, 100_000
 _MAX_BISECTION_DEPTH = 6
+_MIN_DIVISOR_GAP_RATIO = 10
 
 
 def list_isolated_values(
-    index: TableIndex, plan: FilterPlan, expression: RowExpression
+    index: TableIndex, plan: FilterPlan, expression: RowExpression, list_values: Callable[[str], np.ndarray]
 ) -> dict[tuple[str, ...], np.ndarray]:
     """Return [column, candidate] for some tuples of input columns. NaN marks a value that no matching row has.
 
-    A category's candidates are in the order of its shared codes.
+    A category's candidates are in the order of its shared codes. `list_values` is `list_known_values` of a column.
     """
     result: dict[tuple[str, ...], np.ndarray] = {}
     for name in sorted(collect_expression_columns(expression)):
@@ -40,12 +41,25 @@ def list_isolated_values(
             low, high = plan.find_value_range(name, includes_exact_rows=False)
             if sum(first <= high and last >= low for first, last in summary.extents) > 1:
                 result[name,] = np.array([[low, high]])
+    divisors = [node.arguments[1] for node in _iterate_nodes(expression) if node.name == "/"]
+    for name in sorted(set().union(*map(collect_expression_columns, divisors)).difference(index.dictionaries)):
+        is_number = index.summaries[name].type is not StorageType.TIMESTAMP
+        if is_number and (small_values := _list_small_values(*list_values(name))):
+            result[name,] = _convert_keys(index, plan, name, pa.array(small_values))[None]
     for node in _iterate_nodes(expression):
         names, keys = _find_compared_keys(node)
         if names and all(names) and not (len(names) == 1 and names[0] in index.dictionaries):
             values = np.array([_convert_keys(index, plan, *pair) for pair in zip(names, keys, strict=True)])
             result[names] = np.concatenate([result.get(names, values[:, :0]), values], 1)
     return result
+
+
+def _list_small_values(values: np.ndarray, row_counts: np.ndarray) -> list[float]:
+    """Return the nonzero `values` below the median magnitude that a gap separates from the larger ones."""
+    order = np.abs(values).argsort()[np.count_nonzero(values == 0) :]
+    values, totals = values[order], row_counts[order].cumsum()
+    has_gap = (np.abs(values[1:]) > _MIN_DIVISOR_GAP_RATIO * np.abs(values[:-1])) & (2 * totals[:-1] < totals[-1:])
+    return values[: has_gap.nonzero()[0].max(initial=-1) + 1].tolist()
 
 
 def _list_category_values(index: TableIndex, plan: FilterPlan, name: str) -> np.ndarray:

@@ -83,7 +83,7 @@ def _choose_reference(
     return minimum * (1 - fractions) + maximum * fractions, np.ones(len(fractions))
 
 
-def _list_known_values(evaluation: Evaluation, plan: FilterPlan, name: str, points: Points) -> np.ndarray:
+def list_known_values(evaluation: Evaluation, plan: FilterPlan, name: str, points: Points) -> np.ndarray:
     """Return [(value, row count), item] of the whole column, with the rare values that no point has.
 
     Windows count the rows of every bin. A delta knows only its extremes, each of which may have a point's rows.
@@ -133,7 +133,7 @@ def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.nda
     if fraction is not None:
         return bound_percentiles(distribution, measure)
     if measure.function == "stddev":
-        return bound_deviations(distribution, _list_known_values(evaluation, plan, name, points))
+        return bound_deviations(distribution, list_known_values(evaluation, plan, name, points))
     means = bound_means(distribution)
     if measure.function == "avg":
         return means

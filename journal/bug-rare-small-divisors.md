@@ -1,0 +1,21 @@
+# Rare small divisors were ignored
+
+**Found by** the [independent test of answers](independent-tests-of-answers.md). **It is only partly fixed.**
+
+**How it showed.** With ten distances of 0.001 in 2M rows, `AVG(cost / nullif(distance, 0))` was 0.2046 ± 0.6% for 0.4657, with `max_error_met` true.
+
+**Cause.** Unsampled rows were sized by the expression at each column's extremes. A quotient is largest next to 0, which need not be an extreme, and an
+extreme is discounted as a power-law tail.
+
+**Fix.** The bins' exact limits show the smallest values. For a column in a divisor, those below a tenfold gap count as
+[isolated values](bug-rare-join-key.md), which get no discount.
+
+**Cost.** Such a quotient is wide, and `auto` scans. Without a gap, the test's quotient stays within ±2%. The accuracy suite was not run again.
+
+**Open.** A sampled delta knows only its extremes, so its small divisors stay unseen if it also has a 0. A rare extreme *difference* of two columns shows in
+neither column: `AVG(extract(epoch FROM done - ts))` was 59.5 ± 0.7% for 90.6 with 40 rows of 20 days, and `AVG(cost / (revenue - rebate))` 0.577 ± 0.2% for
+0.714. The columns' ranges allow such rows in nearly every table, so a width for them would certify no average duration. Extremes of the difference of
+each pair of columns would tell, but need a new statistic in training, which was not tried.
+
+**Tests.** `test_quotient_allows_for_unsampled_small_divisors` in `tests/model/test_rare_rows.py`.
+`test_average_allows_for_unsampled_extreme_differences` is expected to fail.
