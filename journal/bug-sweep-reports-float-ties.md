@@ -15,4 +15,8 @@ not at all and up by about 10⁻¹¹. It skips only the cells that change. Total
 **Test.** `tests/sweep/test_float_ties.py`, which also shows that other wrong ranks and comparisons are still reported.
 
 The independent test of this change found it too loose: a tied cell accepted any value, such as rank 99 of four groups. It must now match a
-value that one of the three roundings gives a tied cell of its column. Seeds 8024 and 8107 still pass. That tightening has had no second reader.
+value that one of the three roundings gives a tied cell of its column. Seeds 8024 and 8107 still pass.
+
+A second reader found that too loose as well: `floor(AVG(x) / 0.1)` could be 9001 for 1 if another group tied at 9001, and a rank could be that of an
+unrelated tie. A cell now takes other cells' values only under a window function, and only from cells that have a value in common with it
+(`test_value_of_an_unrelated_tie_is_reported`). That change has had no second reader.

@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections import defaultdict
 
 import pyarrow as pa
 
@@ -57,10 +58,10 @@ def find_wrong_selection(query, listed_keys, true_rows):
     return None
 
 
-def list_tied_values(name, tolerance, true_rows, tied_rows):
-    """Return by key the true values of each tied cell of the column `name`: its own, and those of the other tied cells.
+def list_tied_values(name, tolerance, true_rows, tied_rows, has_window):
+    """Return by key the true values of each tied cell of the column `name`: its own, and those of its peers.
 
-    Three roundings do not give each of several tied groups each of their ranks.
+    Three roundings do not give each of several tied groups each of their ranks. Such peers have a value in common.
     """
     values = {key: [each[key][name] for each in (true_rows, *tied_rows) if key in each] for key in true_rows}
     tied_keys = [
@@ -68,8 +69,13 @@ def list_tied_values(name, tolerance, true_rows, tied_rows):
         for key, (truth, *others) in values.items()
         if any(find_false_claim((other,) * 3, truth, "", False, tolerance) for other in others)
     ]
-    all_values = list(dict.fromkeys(value for key in tied_keys for value in values[key]))
-    return {key: values[key] + all_values for key in tied_keys}
+    if not has_window:
+        return {key: values[key] for key in tied_keys}
+    peer_values = defaultdict(set)
+    for key in tied_keys:
+        for value in values[key]:
+            peer_values[value].update(values[key])
+    return {key: values[key] + [each for value in values[key] for each in peer_values[value]] for key in tied_keys}
 
 
 def find_false_claims(query, answer, exact_table, tied_rows=()):
@@ -91,7 +97,7 @@ def find_false_claims(query, answer, exact_table, tied_rows=()):
     is_spread = "STDDEV" in query.sql or "VAR_POP" in query.sql
     tolerances = [1e-5 if is_spread or answer.table[name].type == pa.float32() else 1e-8 for name in names]
     tied_values = {
-        name: list_tied_values(name, tolerance, true_rows, tied_rows)
+        name: list_tied_values(name, tolerance, true_rows, tied_rows, " OVER (" in query.sql)
         for name, tolerance in zip(names, tolerances, strict=True)
     }
     for key, row in rows.items():

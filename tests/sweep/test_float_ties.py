@@ -11,9 +11,10 @@ from tests.sweep.float_ties import list_tied_rows
 from tests.sweep.queries import Aggregate, Query
 
 
-def find_claims_about(aggregate, key, value):
+def find_claims_about(aggregate, key, value, other_rows=()):
     """Return the false claims of the exact answer, once the group `key` has the certain `value` instead."""
-    keys, values = pa.array([0, 0, 0, 1, 2, 3, 3]), pa.array([0.1, 0.1, 0.1, 0.1, 0.05, 0.25, 0.75])
+    rows = [*zip([0, 0, 0, 1, 2, 3, 3], [0.1, 0.1, 0.1, 0.1, 0.05, 0.25, 0.75], strict=True), *other_rows]
+    keys, values = map(pa.array, zip(*rows, strict=True))
     table = LocalTable.build_in_state("points", *create_rows("CREATE TABLE events (g BIGINT, x FLOAT8)", keys, values))
     query = Query((Aggregate(aggregate),), ("g",))
     answer = table.answer_from_rows(query.sql)
@@ -53,3 +54,8 @@ def test_other_wrong_values_are_reported(aggregate, key, value):
 
 def test_certain_null_in_a_tied_cell_is_reported():
     assert find_claims_about("rank() OVER (ORDER BY AVG(x))", 0, None) == ["certain NULL has a value"]
+
+
+@pytest.mark.parametrize(("aggregate", "value"), [("rank() OVER (ORDER BY AVG(x))", 6), ("floor(AVG(x) / 0.1)", 9001)])
+def test_value_of_an_unrelated_tie_is_reported(aggregate, value):
+    assert find_claims_about(aggregate, 0, value, [(4, 900.1), (5, 900.1)]) == ["zero-width miss"]
