@@ -287,6 +287,19 @@ def test_check_is_refused_after_the_table_was_replaced(page, session):
     expect(page.locator("#error")).to_contain_text("was replaced")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the console compares only the ids of tables")
+def test_check_is_refused_after_a_column_was_replaced(page, session):
+    table = session.create_table("x BIGINT, label TEXT")
+    session.run_query(f"SELECT COUNT(*) FROM {table}", min_watermark=session.insert_columns(table, label=["a"]))
+    run_query(page, f"SELECT label, COUNT(*) FROM {table} GROUP BY 1")
+    expect(page.locator("#check")).to_be_enabled()
+    session.run_query(f"ALTER TABLE {table} DROP COLUMN label")
+    session.run_query(f"ALTER TABLE {table} ADD COLUMN label TEXT")
+    page.click("#check")
+    page.wait_for_selector("#error:not(:empty), #verdict:not(:empty)")
+    assert "has no rows" not in page.text_content("#result")
+
+
 def test_line_breaks_at_hours_without_rows(page):
     rows = [[f"2027-01-05T{hour:02}:00:00Z", 9, 8, 11] for hour in (0, 1, 8, 9, 20)]
     show_rows(page, ["hour", "n", "n_low", "n_high"], rows)

@@ -1,0 +1,13 @@
+# The average of a weight class with its own tariff missed
+
+**Found by** the [independent test of answers](independent-tests-of-answers.md).
+
+**How it showed.** The cost steps up at weights of 100, 1,000 and 5,000, and a fifth of the carriers carry only 24,000. Under `weight >= 5000`, the largest carrier's
+`AVG(cost)` was 1,770 [1,741, 1,800] for 1,892, with `max_error_met` true. By carrier, 5 to 15 of 40 missed. 0.3.0 has it too.
+
+**Cause.** `bin_slope` gives every key the cut bin's error per passing row of the *table*. Most of those rows are the full loads, while most passing rows of the other
+carriers are in the cut bin. Without full loads, at most 1 of 50 carriers missed on three seeds, against 2 to 8.
+
+**Failed attempt.** Four times `bin_slope` still left 2 to 7 misses.
+
+**Open.** `test_average_of_a_weight_class_with_its_own_tariff` in `tests/model/test_tariffs_and_timetables.py` is expected to fail.
