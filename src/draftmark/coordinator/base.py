@@ -105,7 +105,7 @@ class Coordinator(Protocol):
         ...
 
     async def inspect_members(self) -> Inspection:
-        """Find faults inside the coordinator, and move its leader off a slow disk. It does not raise."""
+        """Find faults inside the coordinator, and move its leader away from them. It does not raise."""
         ...
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:

@@ -76,6 +76,7 @@ class _TransactionResponse(msgspec.Struct):
 
 
 class _MemberInfo(msgspec.Struct):
+    ID: int
     isLearner: bool = False
 
 
@@ -112,7 +113,7 @@ class EtcdCoordinator:
         self._fence = fence
         self._verified_connection_counts: dict[Member, int] = {}
         self._pool = MemberPool(config, random.randrange(len(config.endpoints)))
-        self._inspector = EtcdInspector(self._pool)
+        self._inspector = EtcdInspector(self._pool, self._list_voter_ids)
         self._is_member_count_verified = False
 
     def get_clock_gain_s(self) -> float:
@@ -284,15 +285,18 @@ class EtcdCoordinator:
         except TimeoutError:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator is unavailable: {reason}") from None
 
+    async def _list_voter_ids(self) -> list[int]:
+        read = partial(self._pool.send_request, path="/v3/cluster/member/list", body=b"{}", needs_leader=False)
+        responses = await self._pool.run_hedged(read, 1, _MAJORITY_HEDGE_AFTER_S)
+        members = _decode_response(responses.popitem()[1], _MemberListResponse).members
+        return [member.ID for member in members if not member.isLearner]
+
     async def _verify_member_count(self) -> None:
         """A majority of the endpoints intersects every write quorum if they list every voter, and at most one more.
 
         That one is a member that is being replaced.
         """
-        read = partial(self._pool.send_request, path="/v3/cluster/member/list", body=b"{}", needs_leader=False)
-        responses = await self._pool.run_hedged(read, 1, _MAJORITY_HEDGE_AFTER_S)
-        members = _decode_response(responses.popitem()[1], _MemberListResponse).members
-        voter_count = sum(not member.isLearner for member in members)
+        voter_count = len(await self._list_voter_ids())
         endpoint_count = len({member.url for member in self._pool.members})
         if not voter_count <= endpoint_count == len(self._pool.members) <= voter_count + 1:
             raise DraftmarkError(

@@ -1,10 +1,11 @@
-"""Finds slow disks and cut links inside etcd from its members' metrics, and moves its leader off a slow disk."""
+"""Finds slow disks and cut links inside etcd from its members' metrics, and moves its leader away from them."""
 
 import asyncio
 import logging
 import re
 import time
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_HEALTHY_SYNC_S = 0.1
 _MIN_SLOW_SYNC_COUNT = 5  # So that one stall is not taken for a slow disk.
+_MIN_CUT_INSPECTION_COUNT = 2  # Members notice the stop or return of a peer at different times.
 _RECOVERY_S = 20.0  # A disk counts as slow for this long after the last evidence, so that the leader does not flap.
 _MAX_SAMPLE_AGE_S = 10.0  # Another controller may have counted the traffic since an older sample.
 # A member exports over 1,000 lines, and parsing all of them would block the event loop for 20 ms.
@@ -32,18 +34,20 @@ class _Sample(NamedTuple):
     time_s: float
     member_id: str  # Hexadecimal.
     is_leader: bool
-    inactive_peer_ids: list[str]
+    inactive_peer_ids: list[str]  # Until the member restarts, these include removed members.
     sync_count: float
     sync_duration_s: float
     sent_bytes: int
 
 
 class EtcdInspector:
-    def __init__(self, pool: MemberPool) -> None:
+    def __init__(self, pool: MemberPool, list_voter_ids: Callable[[], Awaitable[list[int]]]) -> None:
+        self._list_voter_ids = list_voter_ids
         self._pool = pool
         self._samples: dict[Member, _Sample] = {}
         self._slow_sync_counts: defaultdict[Member, float] = defaultdict(float)
         self._slow_until_s: dict[Member, float] = {}
+        self._cut_inspection_count = 0  # Consecutive ones in which the leader, and not every member, lacked a peer.
 
     async def inspect_members(self) -> Inspection:
         samples: dict[Member, _Sample] = {}
@@ -55,7 +59,10 @@ class EtcdInspector:
         await asyncio.gather(*map(fetch_sample, self._pool.members))
         sent_bytes = sum(self._record_sample(member, sample) for member, sample in samples.items())
         slow_members = [member for member, until_s in self._slow_until_s.items() if time.monotonic() < until_s]
-        await self._move_leader(samples, slow_members)
+        try:
+            await self._move_leader(samples, slow_members)
+        except DraftmarkError as error:
+            logger.warning("moving etcd's leader failed: %s", error)
         urls = {sample.member_id: str(member.url) for member, sample in samples.items()}
         cut_links = {
             (min(str(member.url), urls[peer_id]), max(str(member.url), urls[peer_id]))
@@ -78,20 +85,25 @@ class EtcdInspector:
         return sample.sent_bytes - previous.sent_bytes
 
     async def _move_leader(self, samples: dict[Member, _Sample], slow_members: list[Member]) -> None:
-        leader = next((member for member in slow_members if member in samples and samples[member].is_leader), None)
-        successors = [
-            member
-            for member, sample in samples.items()
-            if not (member in slow_members or self._slow_sync_counts[member] or sample.inactive_peer_ids)
-        ]
-        if leader is None or not successors:
+        """A member that is cut from the leader falls behind, so gateways that share its cut cannot confirm a view."""
+        has_inactive_peer = any(sample.inactive_peer_ids for sample in samples.values())
+        voter_ids = {f"{each:x}" for each in await self._list_voter_ids()} if has_inactive_peer else set()
+        connected = [member for member, sample in samples.items() if voter_ids.isdisjoint(sample.inactive_peer_ids)]
+        leader = next((member for member, sample in samples.items() if sample.is_leader), None)
+        is_cut = leader is not None and bool(connected) and leader not in connected
+        self._cut_inspection_count = self._cut_inspection_count + 1 if is_cut else 0
+        if leader is None:
             return
-        logger.warning("moving etcd's leader from %s, whose disk is slow, to %s", leader.url, successors[0].url)
+        successors = [member for member in connected if not (member in slow_members or self._slow_sync_counts[member])]
+        if self._cut_inspection_count >= _MIN_CUT_INSPECTION_COUNT:
+            successors, cause = successors or connected, "which is cut from a member"
+        elif leader in slow_members and successors:
+            cause = "whose disk is slow"
+        else:
+            return
+        logger.warning("moving etcd's leader from %s, %s, to %s", leader.url, cause, successors[0].url)
         body = msgspec.json.encode({"targetID": str(int(samples[successors[0]].member_id, 16))})
-        try:
-            await self._pool.send_request(leader, "/v3/maintenance/transfer-leadership", body, needs_leader=False)
-        except DraftmarkError as error:
-            logger.warning("moving etcd's leader failed: %s", error)
+        await self._pool.send_request(leader, "/v3/maintenance/transfer-leadership", body, needs_leader=False)
 
 
 def _parse_sample(content: bytes) -> _Sample:
