@@ -9,9 +9,10 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.controller import deltas, retention, table_updater, training
+from draftmark.controller import deltas, publisher, retention, table_updater, training
 from draftmark.controller.clock import ClockRecord
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.coordinator.records import TICK_KEY
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
@@ -335,6 +336,30 @@ def test_as_of_gives_the_same_rows_or_is_refused_after_some_have_expired(tmp_pat
                 await gateway.execute_statement(replace(request, as_of=answer.watermark), user)
             check = await gateway.execute_statement(replace(request, as_of=later_answer.watermark), user)
             assert check.table == later_answer.table
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_rows_that_arrive_while_the_coordinator_delays_a_tick_do_not_age_from_it(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await cluster.create_table(retention_us=HOUR_US)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 10))
+        commit, is_delayed, may_commit = cluster.coordinator.commit_transaction, asyncio.Event(), asyncio.Event()
+
+        async def delay_tick(expected, writes):
+            if TICK_KEY in writes:
+                is_delayed.set()
+                await may_commit.wait()
+            return await commit(expected, writes)
+
+        monkeypatch.setattr(cluster.coordinator, "commit_transaction", delay_tick)
+        await is_delayed.wait()
+        await asyncio.sleep(publisher._MAX_ISSUE_DURATION_S)
+        arrival_tick = time.time_ns() // 1000
+        tick = await cluster.insert_rows(schema, 10)
+        may_commit.set()
+        view = await cluster.acquire_view(tick)
+        assert view.get_last_write_tick(schema) >= arrival_tick
 
     run_scenario(tmp_path, scenario, node_count=1)
 

@@ -47,6 +47,7 @@ logger = logging.getLogger(__name__)
 
 PREFETCH_TIMEOUT_S = 2.0
 _RETRY_DELAY_S = 0.25
+_MAX_ISSUE_DURATION_S = 2.0
 # Rebuilding the manifest needs every shard, so the three nodes of one shard must not hold all its copies.
 _MANIFEST_COPY_COUNT = 4
 
@@ -220,6 +221,9 @@ class Publisher:
 
     async def _advance_manifest(self) -> None:
         tick, shard_ids = await self._issue_tick()
+        if time.monotonic() - self._issued_at_s > _MAX_ISSUE_DURATION_S:
+            # Rows that arrived during the coordinator's delay are stamped before `tick`, and would age from it.
+            tick, shard_ids = await self._issue_tick()
         previous, generations = self._manifest, self._get_generations()
         cut, jobs = await self._collector.collect_deltas(previous, previous.get_cut(self._tick), tick, shard_ids)
         self._cadence.record_rows(sum(job.request.row_count for job in jobs[0].values()), time.monotonic())
