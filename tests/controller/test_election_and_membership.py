@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import AsyncExitStack
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -15,7 +16,7 @@ from draftmark.controller.membership import is_move_in_progress
 from draftmark.coordinator import records
 from draftmark.coordinator.context import PING_NODE, open_context, ping_node, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
-from draftmark.coordinator.records import ClusterSettings, EpochRecord, encode_record
+from draftmark.coordinator.records import ClusterSettings, EpochRecord, NodeRecord, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import silence_monitor
 from draftmark.rpc import Empty
@@ -293,6 +294,13 @@ async def test_another_node_takes_over_when_every_candidate_is_down(fleet):
     for node_id in candidates:
         fleet.contexts[node_id].coordinator.is_cut_off = True
     await wait_until(lambda: fleet.terms.keys() - candidates)
+
+
+def test_candidates_are_on_distinct_hosts_in_every_zone():
+    hosts = [(f"{zone}{index}", zone) for zone in "abc" for index in range(CANDIDATE_COUNT)]
+    nodes = [NodeRecord(f"{host}-{index}", host, "", zone=zone) for host, zone in hosts for index in range(2)]
+    topology = SimpleNamespace(nodes={node.node_id: node for node in nodes})
+    assert select_candidates(topology) == {"a0-0", "b0-0", "c0-0", "a1-0", "b1-0"}
 
 
 @run_with_fleet()

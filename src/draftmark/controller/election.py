@@ -121,12 +121,14 @@ async def run_controller_election(
 
 
 def select_candidates(topology: Topology) -> set[str]:
-    """Return the few nodes that poll the heartbeat frequently, on as many hosts as possible."""
+    """Return the few nodes that poll the heartbeat frequently, on as many hosts and in as many zones as possible."""
     host_counters: dict[str, itertools.count[int]] = {}
-    ranked_nodes = [
-        (node.is_draining, next(host_counters.setdefault(node.host_id, itertools.count())), node_id)
-        for node_id, node in sorted(topology.nodes.items())
-    ]
+    zone_counters: dict[tuple[str, int], itertools.count[int]] = {}
+    ranked_nodes = []
+    for node in sorted(topology.nodes.values(), key=lambda node: (node.is_draining, node.node_id)):
+        host_rank = next(host_counters.setdefault(node.host_id, itertools.count()))
+        zone_rank = next(zone_counters.setdefault((node.zone or node.host_id, host_rank), itertools.count()))
+        ranked_nodes.append((node.is_draining, host_rank, zone_rank, node.node_id))
     return {node_id for *_, node_id in heapq.nsmallest(CANDIDATE_COUNT, ranked_nodes)}
 
 
