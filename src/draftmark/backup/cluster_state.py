@@ -131,7 +131,8 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
         view = await _reserve_next_view(context)
         period = QuietPeriod(first_view.tick, view.tick, await read_issued_tick(context) + 1)
     finally:
-        await coordinator.commit_transaction({BARRIER_KEY: revision or 0}, {BARRIER_KEY: None})
+        with suppress(DraftmarkError):  # It expires, and this error would replace a cancellation.
+            await coordinator.commit_transaction({BARRIER_KEY: revision or 0}, {BARRIER_KEY: None})
     manifest = await fetch_manifest(context, view)
     await context.topology.refresh()
     check_complete(context, manifest)

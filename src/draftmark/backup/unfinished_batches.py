@@ -59,6 +59,7 @@ async def list_unfinished_batches(
         for piece_id, tick in response.piece_ticks.items():
             chunk_index = int.from_bytes(piece_id[BATCH_ID_BYTES:], "little")
             pieces[piece_id[:BATCH_ID_BYTES]].append((chunk_index, shard_id, tick))
+    drops = {key: each.unpublished_drops for key, each in zip(state.manifest.shard_ids, responses, strict=True)}
     last_ticks = {batch_id: max(tick for *_, tick in each) for batch_id, each in pieces.items()}
     await context.topology.refresh()
     batches, routing_maps, lost_ticks = [], dict[str, bytes](), list_lost_ticks(context.topology)
@@ -71,7 +72,14 @@ async def list_unfinished_batches(
         if (map_key := f"{ROUTING_PREFIX}{schema.table_id}/{routing.map_version}") not in routing_maps:
             routing_maps[map_key] = entry.value if (entry := await context.coordinator.read_entry(map_key)) else b""
         if routing_map := routing_maps[map_key]:
-            restored = RestoredPieces(routing.batch_id, routing_map, routing.shard_id, tuple(pieces[routing.batch_id]))
+            stored_pieces = tuple(  # A retry stores again the pieces that expired before a view covered them.
+                (index, shard_id, tick)
+                for index, shard_id, tick in pieces[routing.batch_id]
+                if not any(
+                    key == schema.table_id and after < tick <= through for key, after, through in drops[shard_id]
+                )
+            )
+            restored = RestoredPieces(routing.batch_id, routing_map, routing.shard_id, stored_pieces)
             routing = replace(routing, restored=routing.restored + (restored,) * bool(restored.pieces))
             batches.append(UnfinishedBatch(schema.table_id, batch_key, record.digest, routing, record.is_permanent))
             last_ticks.pop(routing.batch_id, None)

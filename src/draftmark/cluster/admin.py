@@ -145,7 +145,7 @@ async def update_settings(context: ProcessContext, changes: Mapping[str, object]
     while (settings := apply_setting_changes(topology.settings, changes)) != topology.settings:
         expected = {SETTINGS_KEY: topology.get_revision(SETTINGS_KEY)}
         await topology.commit_transaction(expected, {SETTINGS_KEY: encode_record(settings)})
-        await request_copies(context)
+        await context.copies.request_copies()
     return settings
 
 
@@ -161,7 +161,7 @@ async def set_draining(context: ProcessContext, node_id: str, is_draining: bool)
         record = encode_record(msgspec.structs.replace(node, is_draining=is_draining))
         writes = {key: record, LAST_DRAIN_KEY: encode_record(node_id)}
         await topology.commit_transaction({each: topology.get_revision(each) for each in writes}, writes)
-        await request_copies(context)
+        await context.copies.request_copies()
 
 
 async def drain_node(context: ProcessContext, node_id: str, report_progress: Callable[[int], object]) -> None:
@@ -193,13 +193,7 @@ async def unregister_node(context: ProcessContext, node_id: str) -> None:
     if replica_count := count_replicas(context.topology)[node_id]:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{node_id} still holds {replica_count} replicas")
     await context.coordinator.commit_transaction({}, {get_node_key(node_id): None})
-    await request_copies(context)
-
-
-async def request_copies(context: ProcessContext) -> None:
-    """Administration must work while nodes are down. The controller then has the change copied later."""
-    with suppress(DraftmarkError, TimeoutError):
-        await asyncio.wait_for(context.copies.refresh_copies(), _PING_TIMEOUT_S)
+    await context.copies.request_copies()
 
 
 def _get_node(topology: Topology, node_id: str) -> NodeRecord:

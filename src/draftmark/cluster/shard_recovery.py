@@ -1,6 +1,5 @@
 """`draftmark cluster recover-shard`: compares a shard's copies, and refuses an override that would lose too much."""
 
-from draftmark.cluster.admin import request_copies
 from draftmark.controller.deletions import read_tombstones
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord
@@ -32,7 +31,7 @@ async def recover_shard(
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
     empty_ids = [key for key, copy in copies.items() if not copy.last.log_index]
     await force_recovery(context.coordinator, shard_id, node_id, record, empty_ids)
-    await request_copies(context)
+    await context.copies.request_copies()
 
 
 async def fetch_copies(context: ProcessContext, shard_id: int) -> tuple[EpochRecord, dict[str, ShardCopy]]:

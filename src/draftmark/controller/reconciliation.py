@@ -46,15 +46,18 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
         shard_client.call_primary(shard_id, READ_TABLE_STATE, TableStateRequest(shard_id, schema), _CALL_TIMEOUT_S)
         for shard_id in context.topology.shards
     )
-    lost_columns = max((state.columns for state in states), key=len, default=())[len(schema.columns) :]
     tombstones = {each.number: each for state in states for each in state.later_tombstones}
     newest = tombstones[max(tombstones)].schema if tombstones else schema
+    lost_columns = max([newest.columns, *(state.columns for state in states)], key=len)[len(schema.columns) :]
+    truncation_number, truncated_tick = max(
+        [(newest.truncation_number, newest.truncated_tick), *(state.truncation for state in states)]
+    )
     reconciled = replace(
         schema,
         columns=(*schema.columns, *(replace(column, is_dropped=True) for column in lost_columns)),
         deletion_count=max([newest.deletion_count, *(state.purged_count for state in states)]),
-        truncated_tick=newest.truncated_tick,
-        truncation_number=newest.truncation_number,
+        truncated_tick=truncated_tick,
+        truncation_number=truncation_number,
         may_be_outdated=False,
     )
     for number in range(schema.deletion_count + 1, reconciled.deletion_count + 1)[-MAX_DELETION_RECORD_COUNT:]:

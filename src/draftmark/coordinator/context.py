@@ -150,7 +150,8 @@ async def write_node_record(
         except DraftmarkError as error:
             if not error.retryable:
                 raise
-            is_inherited = existing and (existing.registration, existing.address) == (inherited, context.address)
+            stored = existing and (existing.registration, existing.address, existing.zone)
+            is_inherited = stored == (inherited, context.address, config.zone)
             if inherited and is_inherited and "database space exceeded" in error.message:
                 logger.warning("%s keeps its last registration: %s", config.node_id, error)
                 context.registration = inherited

@@ -31,6 +31,7 @@ REFRESH_INTERVAL_S = 10.0  # Well within the time for which nodes keep the files
 _MAX_COPY_COUNT = 3
 _HEDGE_AFTER_S = 0.5
 _TIMEOUT_S = 10.0
+_REQUEST_TIMEOUT_S = 2.0
 _ACCEPTANCE_TIMEOUT_S = 5.0
 _MAX_HOLDER_COUNT = 24  # More would tolerate more failures during a write, and fewer at a start.
 _MAX_RETRY_DELAY_S = 2.0
@@ -100,6 +101,11 @@ class CopyClient:
     async def refresh_copies(self) -> None:
         """Like `wait_for_copies`, for every write committed before this call."""
         await self._update_copies(0)
+
+    async def request_copies(self) -> None:
+        """Like `refresh_copies`, for changes that must work while nodes are down. The controller's refresh follows."""
+        with suppress(DraftmarkError, TimeoutError):
+            await asyncio.wait_for(self.refresh_copies(), _REQUEST_TIMEOUT_S)
 
     async def run_refreshes(self) -> None:
         while True:

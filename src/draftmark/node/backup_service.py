@@ -99,6 +99,7 @@ class ListUnfinishedRequest(msgspec.Struct, frozen=True):
 class ListUnfinishedResponse(msgspec.Struct, frozen=True):
     records: dict[bytes, OpenRecord]  # By batch key.
     piece_ticks: dict[bytes, int]  # Of the unreleased pieces up to the watermark, by piece id.
+    unpublished_drops: tuple[tuple[str, int, int], ...]  # See `ShardState`.
 
 
 class VerifyFilesRequest(msgspec.Struct, frozen=True):
@@ -239,7 +240,7 @@ class _BackupService:
         pieces = (*state.stored_pieces.items(), *state.permanent_pieces.items())
         piece_ticks = {piece_id: each[0] for piece_id, each in pieces if each[0] <= period.through_tick}
         return ListUnfinishedResponse(
-            {} if state.recovered_age_us else _select_open_records(state, period), piece_ticks
+            {} if state.recovered_age_us else _select_open_records(state, period), piece_ticks, state.unpublished_drops
         )
 
     async def export_records(self, request: ExportRecordsRequest) -> ExportRecordsResponse:
@@ -276,7 +277,13 @@ class _BackupService:
 
         def generate_records() -> Iterator[np.ndarray]:
             for part in stored_keys:  # They stand for the records that their home shards may have lost.
-                is_lost = _mark_lost_records(records := part.copy(), lost_ticks, schemas)
+                records, leases = part.copy(), part.copy()
+                leases["last_tick"] = part["first_tick"]
+                # A piece can be stored after a recovery, under a lease from a record that it has lost.
+                is_lost = _mark_lost_records(records, lost_ticks, schemas)
+                is_lost |= _mark_lost_records(leases, lost_ticks, schemas)
+                # Only a TRUNCATE after the piece may release the key.
+                records["first_tick"], records["last_tick"] = part["last_tick"], LOST_TICK
                 records = _select_records(records[is_lost], tags, period, state.age_us)
                 is_unfinished = np.fromiter(map(state.may_be_unfinished, records["digest"].tolist()), np.bool_)
                 records["last_tick"][is_unfinished], records["digest"][is_unfinished] = ABANDONED_TICK, UNKNOWN_DIGEST

@@ -35,6 +35,7 @@ async def catch_up_source(context: ProcessContext, hosted: HostedReplica, store:
     await record_lost_ticks(context.topology, LostTicks(hosted.shard_id, store.closed_tick, recovered_tick))
     for table_id, first_tick, last_tick in store.lost_segments:
         await record_lost_ticks(context.topology, LostTicks(hosted.shard_id, first_tick - 1, last_tick, table_id))
+    await context.copies.request_copies()  # Once `recovered_tick` is closed, no replica knows the lost ticks.
     tombstones = await read_tombstones(context.coordinator)
     schemas = {each.schema.table_id: each.schema for each in tombstones}
     purged_counts = {table_id: store.get_table_state(schema).purged_count for table_id, schema in schemas.items()}

@@ -95,7 +95,9 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
         async def run_election() -> None:
             await context.copies.wait_for_acceptance()
             await run_disk_io(directory.mark_verified)
-            await run_controller_election(context, run_controller, lambda: handover.find_problem() is None)
+            election = run_controller_election(context, run_controller, lambda: handover.find_problem() is None)
+            # The revisions of an outdated coordinator would count as evidence against the current one.
+            await gather_or_cancel([store_node_records(context), election])
 
         await register_node(context)
         logger.info("%s is serving at %s", config.node_id, context.address)
@@ -103,7 +105,6 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
             [
                 host.wait_for_failure(),
                 copy_service.wait_for_failure(),
-                store_node_records(context),
                 context.topology.watch_refusal(),
                 run_election(),
             ]

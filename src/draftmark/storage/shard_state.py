@@ -154,6 +154,7 @@ class ShardState(msgspec.Struct):
     # By `Piece.stream_key`, oldest first: the table_id, and the stream's last entry of `stored_keys`, without expiry.
     stream_keys: dict[bytes, tuple[str, bytes, FinishedRecord]] = {}
     dropped_pieces: dict[bytes, int] = {}  # The first tick of each piece that a retry has found in `unpublished_drops`.
+    truncations: dict[str, tuple[int, int]] = {}  # By table_id, (truncation_number, truncated_tick). Purges keep it.
 
     @property
     def open_tick(self) -> int:
@@ -204,6 +205,7 @@ class ShardState(msgspec.Struct):
                 drop for drop in drops if any(drop[1] < each <= drop[2] for each in piece_ticks)
             )
         if command.through_tick is None:
+            self.truncations.pop(table_id, None)
             self.open_records = {key: each for key, each in self.open_records.items() if each.table_id != table_id}
             self.permanent_pieces = {key: each for key, each in self.permanent_pieces.items() if each[1] != table_id}
             self.stream_keys = {key: each for key, each in self.stream_keys.items() if each[0] != table_id}
@@ -224,6 +226,9 @@ class ShardState(msgspec.Struct):
 
     def _add_tombstone(self, command: AddTombstone) -> None:
         table_id = command.schema.table_id
+        truncation = (command.schema.truncation_number, command.schema.truncated_tick)
+        if truncation > self.truncations.get(table_id, (0, 0)):
+            self.truncations[table_id] = truncation
         if command.number > self.purged_counts.get(table_id, 0):
             by_number = {each.number: each for each in (command, *self.tombstones.get(table_id, ()))}
             self.tombstones[table_id] = tuple(by_number[number] for number in sorted(by_number))
@@ -332,8 +337,9 @@ class ShardState(msgspec.Struct):
                 expiry_age_us = self.age_us + BATCH_RETENTION_US
                 if piece.is_key_permanent:
                     expiry_age_us = compute_owner_tag(command.schema.table_id)
-                last_tick = max(self.open_tick, piece.lease_tick)  # The home shard may have closed later ticks.
-                self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, last_tick, expiry_age_us)
+                # The home shard may have closed later ticks.
+                first_tick, last_tick = sorted((self.open_tick, piece.lease_tick))
+                self.stored_keys[piece.batch_key] = FinishedRecord(key, first_tick, last_tick, expiry_age_us)
                 if piece.stream_key:
                     self._keep_stream_key(command.schema.table_id, piece)
             if self.dropped_pieces.get(key, 0) > command.schema.truncated_tick:

@@ -78,6 +78,7 @@ class TableState(msgspec.Struct, frozen=True):
     later_tombstones: list[AddTombstone]
     purged_count: int
     is_dropped: bool
+    truncation: tuple[int, int]  # See `ShardState.truncations`.
 
 
 class ShardStore:
@@ -149,6 +150,7 @@ class ShardStore:
             [each for each in self._state.tombstones.get(table_id, ()) if each.number > schema.deletion_count],
             self._state.purged_counts.get(table_id, 0),
             self.get_dropped_tick(table_id) == MAX_TICK,
+            self._state.truncations.get(table_id, (0, 0)),
         )
 
     def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:

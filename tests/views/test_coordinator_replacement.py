@@ -1,0 +1,150 @@
+"""What a rebuilt or returned coordinator knows of the changes that reached the shards."""
+
+import asyncio
+from dataclasses import replace
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from draftmark.coordinator import copies
+from draftmark.coordinator.context import open_context, ping_node, write_node_record
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import LOST_TICKS_KEY, NO_REGISTRATION
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.node.data_directory import DataDirectory
+from draftmark.node.joining import verify_coordinator
+from draftmark.replication.client import ShardClient
+from draftmark.replication.override import force_recovery
+from draftmark.storage.commands import DropRows, PurgeRows, encode_entry
+from draftmark.storage.shard_store import ShardStore
+from tests import waiting
+from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
+from tests.views.test_lost_coordinator_data import ADMIN_CONFIG, clone_coordinator, get_node_config, rebuild_from_nodes
+from tests.views.test_recovered_shards import write_keyed_batch
+from tests.views.test_successors import count_exactly, open_sql_runner
+
+
+def test_lost_ticks_survive_a_rebuild_just_after_the_recovery(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1))
+        await force_recovery(cluster.coordinator, 0, "node-0")
+        await waiting.wait_until(lambda: cluster.context.topology.get_entry(LOST_TICKS_KEY), TIMEOUT_S)
+        await cluster.insert_rows(schema, 1)
+        await cluster.stop_nodes("node-0")
+        await rebuild_from_nodes(cluster, ["node-0"])
+        assert await cluster.coordinator.read_entry(LOST_TICKS_KEY)
+
+    monkeypatch.setattr(copies, "REFRESH_INTERVAL_S", 3600)
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+async def lose_statements(cluster, statements, commands=()):
+    """Rebuild from a node that has missed `statements`, and then `commands` on every shard. Return the new schema."""
+    await cluster.context.copies.refresh_copies()
+    address = cluster.context.topology.nodes["node-2"].address
+    await cluster.context.rpc_client.call(address, copies.UPDATE_COPY, (b"", 0), TIMEOUT_S)
+    await cluster.stop_nodes("node-2")
+    async with open_sql_runner(cluster) as run_sql:
+        for statement in statements:
+            await wait_until(partial(run_sql, statement))
+    for shard_id in list(cluster.context.topology.shards) if commands else ():
+        request = WriteRequest(shard_id, memoryview(encode_entry(list(commands))))
+        await ShardClient(cluster.context).call_primary(shard_id, WRITE, request, TIMEOUT_S)
+    await cluster.stop_nodes("node-0", "node-1")
+    await rebuild_from_nodes(cluster, ["node-2"], accepts_data_loss=True)
+    for node_id in cluster.node_ids:
+        cluster.start_node(node_id)
+    async with open_context(ADMIN_CONFIG, cluster.coordinator) as context:
+        await waiting.wait_until(lambda: not context.topology.tables["events"].may_be_outdated, TIMEOUT_S)
+        return context.topology.tables["events"]
+
+
+def test_lost_deletion_applies_although_its_condition_names_a_lost_column_without_rows(tmp_path):
+    async def scenario(cluster):
+        await write_keyed_batch(cluster, await cluster.create_table(), "key")
+        statements = [
+            "ALTER TABLE events ADD COLUMN code BIGINT",
+            "DELETE FROM events WHERE code IS NULL AND lane = '7'",
+        ]
+        assert (await lose_statements(cluster, statements)).columns[-1].is_dropped
+        async with open_sql_runner(cluster) as run_sql:
+            await wait_until(lambda: run_sql("DELETE FROM events WHERE lane = '8'"))
+            assert await count_exactly(run_sql) == 997
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_lost_truncation_releases_its_keys_although_its_tombstone_is_purged(tmp_path, monkeypatch):
+    def get_purged_state(store, schema):
+        store._state.tombstones.clear()
+        return get_table_state(store, schema)
+
+    async def scenario(cluster):
+        _, last_tick = await write_keyed_batch(cluster, schema := await cluster.create_table(), "key")
+        schema = await lose_statements(cluster, ["TRUNCATE events"], [PurgeRows(schema.table_id, 1)])
+        assert schema.truncated_tick >= last_tick and schema.truncation_number == 1
+
+    get_table_state = ShardStore.get_table_state
+    monkeypatch.setattr(ShardStore, "get_table_state", get_purged_state)
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the view does not learn the shards' dropped tick")
+def test_models_omit_the_rows_that_a_lost_retention_has_deleted(tmp_path):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        tick = (await cluster.acquire_view(await cluster.insert_rows(schema, 100))).tick
+        await lose_statements(cluster, [], [DropRows(schema.table_id, tick)])
+        views = (await cluster.start_gateway("host-b"))[1]
+        view = await wait_until(lambda: views.acquire_current_view(TIMEOUT_S))
+        assert count_modelled_rows(await views.acquire_view(view.tick, TIMEOUT_S, schema.table_id), schema) == 0
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_node_that_has_met_an_outdated_coordinator_accepts_the_current_one(tmp_path):
+    async def scenario(cluster):
+        async def is_serving():
+            await context.topology.refresh()
+            return await ping_node(context.rpc_client, context.topology.nodes["node-2"], 1)
+
+        await cluster.stop_nodes("node-2")
+        old = await clone_coordinator(cluster)
+        await cluster.context.coordinator.commit_transaction({}, {"streams/table/name": b"1"})
+        await cluster.stop_nodes("node-0", "node-1")
+        current, cluster.coordinator = cluster.coordinator, old
+        cluster.start_node("node-2")
+        async with open_context(ADMIN_CONFIG, old) as context:
+            await wait_until(is_serving)
+            await asyncio.sleep(1)
+        await cluster.stop_nodes("node-2")
+        async with open_context(config := get_node_config(cluster, "node-2"), current) as context:
+            await verify_coordinator(context, DataDirectory(config.data_directory))
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_node_with_another_zone_does_not_inherit_its_registration(tmp_path):
+    async def run():
+        async def refuse_once(*_):
+            del coordinator.commit_transaction
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "database space exceeded")
+
+        coordinator, config = MemoryCoordinator(), get_node_config(SimpleNamespace(directory=tmp_path), "node-0")
+        async with open_context(config, coordinator) as context:
+            await write_node_record(context)
+            inherited, context.registration = context.registration, NO_REGISTRATION
+            context.config, coordinator.commit_transaction = replace(config, zone="new"), refuse_once
+            await write_node_record(context, 0, inherited)
+            assert context.topology.nodes["node-0"].zone == "new"
+
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.3.0 accepts an identity of format 1")
+def test_data_directory_has_an_identity_that_version_0_3_refuses(tmp_path):
+    (directory := DataDirectory(tmp_path)).check_identity("cluster", "node-0")
+    assert directory.read_identity().format_version > 1
