@@ -33,7 +33,7 @@ a recovery, a rebuild, a removed node, an interrupted drain and 105 deletions, t
 | 3.17 | Three restores at once, one killed; another after a rename | Held. Many keys were not tried. |
 | 3.18 | Backups beside a loop of `DELETE`, `TRUNCATE`, column changes and dropped tables | Held. The backups took seconds, so no purge was due. |
 | 3.19 | `nan`, `1e999`, `-Infinity`, `null`, 2^64; then 2^63 - 1 and 5e-324 | Held |
-| 3.20 | The older of two disk snapshots; nine commands at once; a second recovery | Held. A superseded replica keeps only its checkpoint, so up to 60 s of its rows are not kept. |
+| 3.20 | The older of two disk snapshots; nine commands at once; a second recovery | Held. A superseded replica keeps only its checkpoint, so its later rows are not kept. |
 | 3.21 | Five drains and removals at once; a timeout corrected after the crash; loss of a changed zone; `initial_node_count` 2^63 - 1 | Held. `cluster up` was not run with that count. |
 
 ## Suspicions
