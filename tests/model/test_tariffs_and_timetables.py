@@ -1,4 +1,4 @@
-"""Known misses where a measure steps at a filter's bound, and where a lane runs at one hour of the day."""
+"""A measure that steps at a filter's bound, and a lane that runs at one hour of the day."""
 
 import numpy as np
 import pytest
@@ -10,7 +10,6 @@ from tests.model.test_misleading_inputs import convert_times
 ROW_COUNT = 1_000_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut bin's mean is taken to change gradually")
 def test_average_of_a_weight_class_with_its_own_tariff():
     random = np.random.default_rng(1)
     carriers = draw_zipf(random, 50, ROW_COUNT)

@@ -10,7 +10,7 @@ import numpy as np
 
 from draftmark.model.cells.cell import compute_misplaced_error, compute_moved_squares
 from draftmark.model.cells.cut_bins import EXCESS_DEVIATION_COUNT
-from draftmark.model.cells.filters import WORST_CASE_DEVIATION
+from draftmark.model.cells.filters import PASS_SHARE, PROFILE_SLOPE, WORST_CASE_DEVIATION
 from draftmark.model.cells.groups import (
     AGGREGATE_COUNT,
     AVG_AGGREGATE,
@@ -198,6 +198,10 @@ def _add_bin_errors(
             squared_biases[2] += weight * (moved_squares[2] + valid_share**2 * square)
         square = (constants.bin_mean * item.slope) ** 2
         if columns[index] != columns[0]:
+            # The shared error is per passing row of the table, but more of a key's may be in the cut bins.
+            cuts = request.filters.cuts[index - 1]
+            row_count = item.cut_share * cuts[PASS_SHARE] * request.grid.row_counts[0] - item.passing[COUNT]
+            square += (constants.bin_slope * cuts[PROFILE_SLOPE] * max(row_count, 0)) ** 2
             square += (constants.bin_tilt * item.tilt) ** 2 * moved_squares[AVG_AGGREGATE]
             excess = max(item.excess - EXCESS_DEVIATION_COUNT * math.sqrt(item.excess_rows * variance), 0)
             excess *= constants.bin_excess * WORST_CASE_DEVIATION * request.filters.is_discrete[index - 1]

@@ -65,6 +65,7 @@ class Filters(NamedTuple):
     # [filter, (mean, variance, valid share, pass rate of its NULLs less that of its values)]: of such a column.
     column_moments: np.ndarray
     null_dispersions: np.ndarray  # [filter], from `_measure_null_dispersion`.
+    cuts: np.ndarray  # Those of PreparedFilters.
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
     value_range: tuple[float, float]  # Of the measure, in its unit.
@@ -224,6 +225,7 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
         column_weights,
         column_moments,
         null_dispersions,
+        cuts,
         bins,
         level_starts,
         *ranges,

@@ -44,6 +44,7 @@ OVERALL = np.dtype(
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
+        ("cut_share", "f8"),  # The key's largest share of the table's rows in one of its finest cut bins.
         ("excess", "f8"),  # Of the sums of the cut bins of PROFILE, from `_add_bin_excess`.
         ("excess_rows", "f8"),  # Its noise variance, divided by that of one row.
         ("valid_deviation", "f8"),  # Of the number of passing values, if the NULLs of cut bins are clustered.
@@ -167,7 +168,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 @compile_inline
 def clear_overall(overall: Record) -> None:
     overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = overall.cut_count = 0
-    overall.max_passing_count = overall.max_failing_count = overall.valid_deviation = 0
+    overall.max_passing_count = overall.max_failing_count = overall.valid_deviation = overall.cut_share = 0
     overall.cut_total = overall.cut_excess = overall.key_mean = overall.excess = overall.excess_rows = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
@@ -332,6 +333,7 @@ def _divide_bin(
             # Any of the key's rare categories may be the accepted ones.
             deviation = min(count, share * item.row_count, (1 - share) * item.row_count) / 2
             if not request.filters.is_category[index - 1]:
+                overall.cut_share = max(overall.cut_share, count / (item.row_count + 1))
                 tilt, roughness = _fit_density(request, tier, grid, key, bins, start, position)
                 uneven_count = count * np.sqrt(share * (1 - share) * roughness)
                 noise = _BINOMIAL_ERROR * np.sqrt(count * share * (1 - share))
