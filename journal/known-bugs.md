@@ -108,6 +108,12 @@ Independent tests of eb3d38c listed these bugs. Other journal files refer to the
 | 6.6 | [loosened-checks](bug-loosened-checks.md) |
 | 6.7 | [counts-on-many-nodes](bug-counts-on-many-nodes.md) |
 
+## Independent attempts to break the fixes
+
+Testers who wrote none of the fixes tried a new input for each entry: [section 1](independent-tests-of-storage.md),
+[section 2](independent-tests-of-answers.md), [section 3](independent-tests-of-recovery.md), and [section 5](independent-tests-of-clients.md) except 5.7 to 5.9.
+The entries of section 4 have theirs in their own files.
+
 ## Rerun of the original cases
 
 At 8802aa2, 149 of the 152 scripts passed unchanged. The other three:

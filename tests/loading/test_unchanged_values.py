@@ -276,6 +276,13 @@ def test_title_that_is_unlike_the_rows_needs_no_option(load_rows, title):
     assert rows == [("DAL", 2, "a")]
 
 
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="both lines could be rows of the first two columns")
+def test_title_of_two_text_pairs_needs_no_option(load_rows):
+    text = "Report,Sales\nAuthor,Bob\n\nregion,product,amount\nEast,Tea,5\n"
+    omissions = {"the title above line 4, 'Report,Sales Author,Bob'"}
+    assert load_rows("(region TEXT, product TEXT, amount BIGINT)", text, omissions=omissions) == [("East", "Tea", 5)]
+
+
 @pytest.mark.parametrize("header_line", [None, 2])
 def test_lines_above_the_header_are_reported(load_rows, header_line):
     text, omissions = "Costs, by lane\nlane,cost,note\nDAL,2,a\n", {"the title above line 2, 'Costs, by lane'"}
