@@ -95,6 +95,14 @@ def test_auto_scans_each_row_of_float_totals_that_cancel(session, refused_output
     assert answer["rows"][0][:3] == [durations.sum()] * 3
 
 
+def test_auto_scans_float_totals_that_cancel_under_a_window(session):
+    table, values = session.create_table("billed FLOAT8, paid FLOAT8"), np.random.default_rng(1).random(8000)
+    watermark = session.insert_columns(table, billed=values, paid=values)
+    sql = f"SELECT SUM(SUM(billed - paid)) OVER () FROM {table}"
+    answer = session.run_query(sql, min_watermark=watermark, timeout_ms=30_000)
+    assert answer["max_error_met"] and answer["rows"][0][:3] == [0, 0, 0]
+
+
 def test_auto_scans_what_the_models_refuse(session):
     table = session.create_table("note TEXT")
     session.insert_columns(table, note=(np.arange(400_000) % 1000).astype(str))

@@ -7,8 +7,10 @@ import pyarrow as pa
 import pytest
 
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TimeFieldKey
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
 from tests.model.error_scenarios import SCENARIOS, ScenarioTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_misses
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_groups, list_misses
 from tests.model.test_concentrated_rows import ROW_COUNT, train_table
 from tests.model.test_key_interactions import compare_cells
 from tests.model.test_key_interactions import train_table as train_scenario
@@ -54,3 +56,19 @@ def test_key_that_holds_all_rows_of_an_excluded_double_is_covered():
     table.x = table.x.astype(np.float64)
     truth, _, low, high = compare_cells(*train_scenario(table), "SUM(value)", "x <> 175")[:, 3]
     assert low <= truth <= high
+
+
+@pytest.mark.parametrize("aggregate", ["COUNT(*)", "SUM(cost)"])
+def test_excluded_double_does_not_widen_a_total_of_many_small_keys(aggregate):
+    random = np.random.default_rng(1)
+    lanes, prices = draw_zipf(random, 20_000, ROW_COUNT), random.integers(1, 5000, ROW_COUNT) / 100
+    times = pa.array(START_US + random.integers(0, 24 * HOUR_US, ROW_COUNT), pa.timestamp("us"))
+    columns = {"lane": lanes, "carrier": lanes % 7, "price": prices, "cost": random.lognormal(5, 0.5, ROW_COUNT)}
+    model_set, _ = train_table(columns | {"ts": times}, 1)
+    widths = []
+    for condition in ("price <> 12.5", "price NOT BETWEEN 12.495 AND 12.505"):
+        sql = f"SELECT {aggregate} FROM events WHERE {condition} AND lane BETWEEN 300 AND 3000"
+        (aggregation,) = plan_select(parse_statement(sql), model_set.schema, 0, "UTC").aggregations
+        ((_, low, high),) = list_groups(model_set.estimate_groups(aggregation, 0.95))[()]
+        widths.append(high - low)
+    assert widths[0] < 2 * widths[1]

@@ -287,7 +287,8 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
     if source.is_scan_preferred and query.request.mode == "auto" and not result.max_error_met:
         with contextlib.suppress(DraftmarkError):
             return await _scan_instead(query, source, DraftmarkError(ErrorCode.NEEDS_EXACT, "max_error is not met"))
-    if job.row_count and query.request.mode == "auto" and not result.max_error_met and await _splits_float_sums(query):
+    is_refined = source.max_error is not None and (job.row_count or source.is_fully_refined)
+    if is_refined and not result.max_error_met and await _splits_float_sums(query):
         with contextlib.suppress(DraftmarkError):  # Refining the terms cannot remove their rounding.
             return await _scan_instead(query, source, DraftmarkError(ErrorCode.TIMEOUT, "max_error is not met"))
     if source.max_error and source.is_fully_refined and not result.max_error_met and time.monotonic() < job.deadline:

@@ -2,13 +2,16 @@
 
 import numpy as np
 
+from draftmark.model.cells.groups import AGGREGATE_COUNT, COUNT_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID, Sample
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.simd.lanes import TINY
+from draftmark.model.window_model import WindowModel
 
 _DRIFT_DEVIATION_COUNT = 3.5  # At the best of all split times. Chance reaches it in about 1% of the tests.
+_MOVED_BIN_SHARE = 0.6  # Of a bin's rows. An interval with this deviation spans both none and all of them.
 _MIN_SPLIT_SHARE = 0.1  # Of the sampled rows, on each side.
 
 
@@ -20,18 +23,18 @@ def find_single_values(ranges: np.ndarray, bins: FineBins) -> np.ndarray:
 
 
 @np.errstate(over="ignore", invalid="ignore")  # The distances between the largest doubles overflow.
-def add_repeated_doubles(ranges: np.ndarray, bins: FineBins, shares: np.ndarray) -> bool:
+def add_repeated_doubles(ranges: np.ndarray, bins: FineBins, shares: np.ndarray) -> list[int]:
     """Give each single double in `ranges` the share of its fine bin in `shares` that the spacing of the values implies.
 
-    The gaps between adjacent bins measure that spacing. It is negligible unless values repeat. Return whether a share
-    changed.
+    The gaps between adjacent bins measure that spacing. It is negligible unless values repeat. Return the fine bins
+    whose share changed.
     """
     if bins.minima.dtype.kind != "f" or not len(indices := find_single_values(ranges, bins)):
-        return False
+        return []
     used = 1 + bins.counts[1:].nonzero()[0]
     minima, maxima, values = bins.minima[used], bins.maxima[used], ranges.ravel()[indices]
     if len(used) < 2:
-        return False
+        return []
     positions = (minima.searchsorted(values, "right") - 1).clip(0)
     gaps = np.pad(minima[1:] - maxima[:-1], 1, "edge")
     spacings, widths = np.minimum(gaps[positions], gaps[positions + 1]), (maxima - minima)[positions]
@@ -40,7 +43,28 @@ def add_repeated_doubles(ranges: np.ndarray, bins: FineBins, shares: np.ndarray)
     earlier = shares.copy()
     for index, fine_bin, mass in zip(indices[is_inside], used[positions[is_inside]], masses[is_inside], strict=True):
         shares[fine_bin] = min(shares[fine_bin], 1 - mass) if index % 2 else max(shares[fine_bin], mass)
-    return not np.array_equal(shares, earlier)
+    return np.flatnonzero(shares != earlier).tolist()
+
+
+def add_unchecked_biases(model: WindowModel, fine_bins: dict[int, list[int]], measure: int, groups: np.ndarray) -> None:
+    """Keep the sample from narrowing as much of the biases of `groups` as the rows of `fine_bins` can cause.
+
+    `fine_bins` has the results of `add_repeated_doubles` by column. The sample divides those bins as the model does.
+    """
+    row_counts, all_bins = np.zeros(AGGREGATE_COUNT), model.mixture.fine_bins
+    columns, sampled_bins = model.mixture.structure.encoding.columns, model.full_sample.columns
+    for column, indices in fine_bins.items():
+        weights = np.ones(AGGREGATE_COUNT)
+        if measure >= 0:  # A row with a large value counts as several.
+            means = np.abs(all_bins[measure].sums) / all_bins[measure].counts.clip(1)
+            values = means.take(sampled_bins[columns[measure].name])
+            own_values = values[np.isin(sampled_bins[columns[column].name], indices)]
+            if own_values.any():
+                weights[SUM_AGGREGATE:] = max(own_values.mean() / values.mean(), 1)
+        row_counts += weights * all_bins[column].counts.take(indices).sum()
+    biases, variances = np.abs(groups["biases"]), groups["independent_variances"]
+    shares = _MOVED_BIN_SHARE * row_counts / (biases[..., COUNT_AGGREGATE, None] + 1)
+    np.maximum(variances, np.minimum(biases, np.sqrt(variances) + shares * biases) ** 2, out=variances)
 
 
 def measure_value_drift(

@@ -27,7 +27,8 @@ class WindowFilters:
         self.model, self._parent = model, parent
         self._own_shares: dict[int, np.ndarray] = {}
         self._ranges: dict[str, np.ndarray] = dict(parent._ranges) if parent else {}
-        self.has_repeated_doubles: bool = bool(parent and parent.has_repeated_doubles)  # See `add_repeated_doubles`.
+        # The results of `add_repeated_doubles`, by column index.
+        self.repeated_double_bins: dict[int, list[int]] = dict(parent.repeated_double_bins) if parent else {}
         encoding = model.mixture.structure.encoding
         for name, accepted in values.items():
             column = encoding.column_indices[name]
@@ -38,7 +39,8 @@ class WindowFilters:
                 ranges = self._ranges[name] = np.array(accepted.ranges, float)
                 bins, unit = model.mixture.fine_bins[column], encoding.measure_units.get(name, 0.0)
                 self._own_shares[column] = compute_range_shares(bins, ranges, unit)
-                self.has_repeated_doubles |= add_repeated_doubles(ranges, bins, self._own_shares[column])
+                if indices := add_repeated_doubles(ranges, bins, self._own_shares[column]):
+                    self.repeated_double_bins[column] = indices
         # The passing share of each fine bin, by column index.
         self.pass_shares: dict[int, np.ndarray] = (parent.pass_shares if parent else {}) | self._own_shares
 

@@ -35,7 +35,7 @@ from draftmark.model.query.points import Points
 from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
 from draftmark.model.query.shared_attributes import weigh_shared_families
-from draftmark.model.query.single_numbers import add_moved_rows
+from draftmark.model.query.single_numbers import add_moved_rows, add_unchecked_biases
 from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.query.window_samples import WindowSample, describe_bins, read_bins
@@ -321,8 +321,8 @@ class WindowPlan:
                     errors.add_squares(groups[indices[0]])
         if columns and self.part_count == 1 and not time_groups.is_whole and self.restriction.ranges:
             self._add_value_drifts(part, constants, groups)
-        if filters.has_repeated_doubles:  # The sample divides their fine bins as the model does, so it checks no bias.
-            np.maximum(groups["independent_variances"], groups["biases"] ** 2, out=groups["independent_variances"])
+        if filters.repeated_double_bins:
+            add_unchecked_biases(self.model, filters.repeated_double_bins, measure.column, groups)
         return uses_sample
 
     def _add_value_drifts(self, part: Part, constants: ErrorConstants, groups: np.ndarray) -> None:
