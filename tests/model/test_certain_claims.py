@@ -327,3 +327,16 @@ def test_cube_does_not_ignore_the_rounding_in_a_comparison(condition):
     (row,), (expected,) = table.answer_from_models(sql).table.to_pylist(), table.answer_from_rows(sql).table.to_pylist()
     assert row["a_low"] <= expected["a"] <= row["a_high"]
     assert (row == expected) == condition.endswith("> 0")
+
+
+def test_extreme_ignores_a_float_total_that_cancels_unless_it_may_be_the_extreme():
+    random = np.random.default_rng(1)
+    lanes, billed = random.integers(0, 4, ROW_COUNT), random.random(ROW_COUNT)
+    columns = {"lane": lanes, "billed": billed, "paid": billed * (1 - lanes / 10)}
+    table = LocalTable.build_in_state("settled", *infer_table(columns, "lane"))
+    source = "(SELECT SUM(billed - paid) AS debt FROM events GROUP BY lane) AS debts"
+    (row,) = table.answer_from_models(f"SELECT MAX(debt), MIN(-debt) FROM {source}").table.to_pylist()
+    expected = 0.3 * billed[lanes == 3].sum()
+    assert list(row.values()) == pytest.approx([expected] * 3 + [-expected] * 3)
+    with pytest.raises(DraftmarkError, match="several estimates"):
+        table.answer_from_models(f"SELECT MIN(debt) FROM {source}")

@@ -51,10 +51,19 @@ class _Groups:
             is_always_null,
         )
 
+    def _find_dominated_rows(self, function: str, vector: Vector, is_exact: np.ndarray) -> np.ndarray:
+        """Return the rows whose bounds are less extreme than the value of an `is_exact` row of their group."""
+        limits, extremes = -vector.low if function == "min" else vector.high, np.full(self.group_count, -np.inf)
+        np.fmax.at(extremes, self.codes[is_exact], limits[is_exact])
+        return limits < extremes[self.codes]
+
     def find_extremes(self, function: str, vector: Vector, column: Interval) -> Interval:
         """Select a row for each group. The extreme of several estimates would be biased, so it is refused."""
         is_possible = ~vector.is_always_null
         is_uncertain = is_possible & (~self.is_certain | vector.can_be_null | (vector.low != vector.high))
+        if is_uncertain.any() and vector.values.dtype.kind == "f":
+            is_possible = is_possible & ~self._find_dominated_rows(function, vector, is_possible & ~is_uncertain)
+            is_uncertain &= is_possible
         if ((self.count_rows(is_uncertain) > 0) & (self.count_rows(is_possible) > 1)).any():
             raise build_needs_exact_error(f"{function}() of several estimates has no interval at the stated confidence")
         candidates = np.flatnonzero(is_possible)
