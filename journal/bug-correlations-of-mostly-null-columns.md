@@ -18,3 +18,5 @@ the RPC version is already new in this release, and an upgrade retrains all mode
 **Cost.** None was found. On eight suite tables and 64 hosts, 34,474 cells of 10,000+ rows are certified, and 34,462 were before. That run also had another interval fix.
 
 **Test.** `tests/model/test_null_correlations.py`
+
+In an independent test on a real cluster of six hosts, queries on columns that are 98% and 99.8% NULL missed 4 of 7,782 cells, and 3 before the fix.

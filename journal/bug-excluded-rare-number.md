@@ -42,3 +42,15 @@ up to twice as wide.
 **Cost.** With `value_times`, 0.8 points of certified large cells on six tables (3M rows, seed 4177, 1 host, both states).
 
 **Tests.** `tests/model/test_excluded_numbers.py`, and the scenario of `bin_excess`.
+
+## The fix for repeated doubles widened other answers
+
+**Found by** the independent test of that fix, on six hosts.
+
+**How it showed.** `COUNT(*) WHERE billed <> 12.5 AND lane LIKE 'L01%'` was 100,483 [37,501, 203,184], where it had been ±3%. The first condition rejects 0.02% of the rows.
+
+**Cause.** The sample narrowed none of the query's biases, including those of merging small keys, which the value cannot cause.
+
+**Fix.** `add_unchecked_biases` exempts only as much bias as the rows of the value's fine bin can cause. The answer is now [95,987, 105,179].
+
+**Test.** `test_excluded_double_does_not_widen_a_total_of_many_small_keys`.

@@ -38,3 +38,5 @@ cluster, 519 of 2,059 ordinary queries were certified before and after. The wide
 CPU per query is unchanged, and its 95th percentile rose from between 4 and 6 ms to between 6 and 13 ms.
 
 **Tests.** `tests/model/test_incidents.py`, and the two tests of excluded values in `tests/model/test_unmeasured_structure.py`. An incident within the noise is expected to fail.
+
+An independent test of 260 random filtered queries on six hosts found no error, lost coverage or change of the median width. It did not repeat this bug's table.

@@ -20,3 +20,13 @@ scan in place of the models, and after a refinement that misses `max_error`. Nei
 
 **Tests.** `test_float_totals_that_cancel_have_the_width_of_their_rounding` and `test_scan_subtracts_the_numeric_casts_of_floats_in_each_row` in
 `tests/model/test_certain_claims.py`; `test_auto_scans_each_row_of_float_totals_that_cancel` in `tests/gateway/test_refinement.py`.
+
+## Two regressions of that fix
+
+**Found by** the independent test of the fix, on six hosts. It found no wrong answer in 36 statements with sums of several terms.
+
+- `auto` left `SUM(SUM(billed - paid)) OVER (...)` at 0 ± 0.004, without a scan. It tried the plan of `exact` only after a refinement, and under a window
+  each total met `max_error`. It now also tries it then. Test: `test_auto_scans_float_totals_that_cancel_under_a_window`.
+- `model` refused `MAX` or `MIN` of the lanes' `SUM(price - cost)` if any lane's totals cancelled. A float row whose bounds are less extreme than an exact row is now
+  ignored, and the replay with hard limits proves it. The query still needs a scan if the extreme itself may be a total that cancels.
+  Test: `test_extreme_ignores_a_float_total_that_cancels_unless_it_may_be_the_extreme`.

@@ -31,3 +31,5 @@ A compared query also estimates the rest of the family. With both fixes, the 95t
 **Tests.** `tests/model/test_merged_keys.py`.
 
 **Failed attempt.** Subtracting an excluded key without totals left its large values in the answer, and covered 16 of 31 days. The sample tests such queries, as before.
+
+An independent test of 260 random filtered queries on six hosts found no error, lost coverage or change of the median width. It did not repeat this bug's table.

@@ -28,3 +28,5 @@ certified cells of 10,000+ rows were lost, and no query was newly refused. Media
 A signed sparse measure reads two columns of the sample for each filter. CPU was not measured.
 
 **Test.** `tests/model/test_sparse_measures.py`
+
+An independent test of 260 random filtered queries on six hosts found no error, lost coverage or change of the median width. It did not repeat this bug's table.

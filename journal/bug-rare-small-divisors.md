@@ -19,3 +19,5 @@ each pair of columns would tell, but need a new statistic in training, which was
 
 **Tests.** `test_quotient_allows_for_unsampled_small_divisors` in `tests/model/test_rare_rows.py`.
 `test_average_allows_for_unsampled_extreme_differences` is expected to fail.
+
+An independent test of eight statements with quotients on six hosts found no error or miss; one interval was twice as wide.

@@ -23,3 +23,5 @@ lanes of 1,000 to 1,600 rows still missed. Adding the excess of their cut bins c
 cost](bug-mixture-misplaces-a-sparse-measure.md) was measured with another fix. A query holds 120 more bytes for each cell of a group with an excess.
 
 **Test.** `test_rejected_pair_may_hold_the_whole_excess_of_its_lane` in `tests/model/test_unsummed_keys.py`
+
+An independent test of 260 random filtered queries on six hosts found no error, lost coverage or change of the median width. It did not repeat this bug's table.

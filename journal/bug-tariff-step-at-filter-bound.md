@@ -19,3 +19,5 @@ step, since it takes the mean of the changes toward both neighbors. That has no 
 **Cost.** No coverage or certified share changed on `freight`, `payments` and `shipments_3` (settled, seed 77, 1 to 2M rows, 976 queries). Streaming was not compared.
 
 **Test.** `test_average_of_a_weight_class_with_its_own_tariff` in `tests/model/test_tariffs_and_timetables.py`.
+
+An independent test of 260 random filtered queries on six hosts found no error, lost coverage or change of the median width. It did not repeat this bug's table.

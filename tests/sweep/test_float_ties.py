@@ -59,3 +59,15 @@ def test_certain_null_in_a_tied_cell_is_reported():
 @pytest.mark.parametrize(("aggregate", "value"), [("rank() OVER (ORDER BY AVG(x))", 6), ("floor(AVG(x) / 0.1)", 9001)])
 def test_value_of_an_unrelated_tie_is_reported(aggregate, value):
     assert find_claims_about(aggregate, 0, value, [(4, 900.1), (5, 900.1)]) == ["zero-width miss"]
+
+
+@pytest.mark.xfail(strict=True, reason="cells that have a rank in common count as peers, although they do not tie")
+@pytest.mark.parametrize(
+    ("aggregate", "other_rows"),
+    [
+        ("rank() OVER (PARTITION BY g / 10 ORDER BY AVG(x))", [(10, 0.01), (11, 0.02), (12, 0.3), (13, 0.3)]),
+        ("dense_rank() OVER (ORDER BY AVG(x))", []),
+    ],
+)
+def test_rank_of_a_cell_that_is_no_peer_is_reported(aggregate, other_rows):
+    assert find_claims_about(aggregate, 0, 4, other_rows) == ["zero-width miss"]
