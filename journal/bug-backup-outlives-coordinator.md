@@ -11,3 +11,5 @@
 **Cost.** After such an error, batches with permanent keys wait for the barrier's expiry, for up to 25 s.
 
 **Test.** The last test in `tests/backup/test_interrupted_states.py`.
+
+An independent test of the fix reran the original case on a cluster, and it held.

@@ -12,3 +12,5 @@ and every process exited. A rebuild lost nothing.
 **Cost.** None.
 
 **Test.** `test_node_that_has_met_an_outdated_coordinator_accepts_the_current_one` in `tests/views/test_coordinator_replacement.py`.
+
+An independent test of the fix reran the case of the empty node on a cluster, and it held.

@@ -13,3 +13,5 @@ The last needs a row change that splits the models at the shards' highest droppe
 **Cost.** Two integers per truncated table in a shard's manifest.
 
 **Test.** Three tests in `tests/views/test_coordinator_replacement.py`, of which that of the retention is expected to fail.
+
+An independent test of the fix found no regression in ordinary rebuilds, under load and after `TRUNCATE`.

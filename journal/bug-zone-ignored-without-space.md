@@ -11,3 +11,5 @@
 **Cost.** Such a node opens no replica until etcd has space.
 
 **Test.** `test_node_with_another_zone_does_not_inherit_its_registration` in `tests/views/test_coordinator_replacement.py`.
+
+An independent test of the fix reran the original case on a cluster, and it held.

@@ -44,4 +44,4 @@ a recovery, a rebuild, a removed node, an interrupted drain and 105 deletions, t
 | A backup between a shard's return and a retry | [An expired piece counted as stored](bug-backup-records-expired-piece.md) |
 | A changed `--zone` | Applied, [except under `NOSPACE`](bug-zone-ignored-without-space.md) |
 | A changed `--host-id` | It starts a new, empty node beside the old directory. |
-| A recovery from a source with a damaged archive of batch records, then a backup | Not shown: the script found no archive. By the code, the backup omits those keys. |
+| A recovery from a source with a damaged archive of batch records, then a backup | [Stored twice after a restore](bug-recovery-loses-record-archive.md) |

@@ -31,6 +31,7 @@ from draftmark.storage.backup_rows import encode_parquet_files, read_batch
 from draftmark.storage.batch_archive import compute_restore_tag, pack_records, view_restore_tags
 from draftmark.storage.shard_state import (
     ABANDONED_TICK,
+    LOST_RECORDS_ID,
     LOST_TICK,
     MAX_TICK,
     MIN_OWNER_TAG,
@@ -273,6 +274,10 @@ class _BackupService:
             for table_id, key, record in state.stream_keys.values()
         }
         stored_keys = chain(store.open_stored_keys(), [pack_records(stream_keys)]) if lost_ticks else iter(())
+        lost_leases = [  # A damaged archive may have held the record of any batch that was opened in its range.
+            msgspec.structs.replace(each, table_id="") if each.table_id == LOST_RECORDS_ID else each
+            for each in lost_ticks
+        ]
         partial_counts = []
 
         def generate_records() -> Iterator[np.ndarray]:
@@ -281,7 +286,7 @@ class _BackupService:
                 leases["last_tick"] = part["first_tick"]
                 # A piece can be stored after a recovery, under a lease from a record that it has lost.
                 is_lost = _mark_lost_records(records, lost_ticks, schemas)
-                is_lost |= _mark_lost_records(leases, lost_ticks, schemas)
+                is_lost |= _mark_lost_records(leases, lost_leases, schemas)
                 # Only a TRUNCATE after the piece may release the key.
                 records["first_tick"], records["last_tick"] = part["last_tick"], LOST_TICK
                 records = _select_records(records[is_lost], tags, period, state.age_us)

@@ -58,6 +58,7 @@ MAX_TICK = 2**63 - 1
 MIN_OWNER_TAG = 2**62  # No shard reaches this age.
 ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
 LOST_TICK = -1  # In a backup, the last tick of a batch of which an override may have lost a part. It has no digest.
+LOST_RECORDS_ID = "batch records"  # In `lost_segments`, the table_id of a damaged archive of finished records.
 _UNFINISHED_SUFFIX = b"\xff" * 4  # Follows the batch id in the copied key of an unfinished batch. No piece id has it.
 UNKNOWN_DIGEST = bytes(DIGEST_BYTES)  # In a backup, of an abandoned batch that is known only from a stored key.
 RESTORE_TAG_BYTES = 4  # In an imported record that names no table, the first bytes of the digest identify its restore.
