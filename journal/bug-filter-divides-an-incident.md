@@ -40,3 +40,7 @@ CPU per query is unchanged, and its 95th percentile rose from between 4 and 6 ms
 **Tests.** `tests/model/test_incidents.py`, and the two tests of excluded values in `tests/model/test_unmeasured_structure.py`. An incident within the noise is expected to fail.
 
 An independent test of 260 random filtered queries on six hosts found no error, lost coverage or change of the median width. It did not repeat this bug's table.
+
+**Cost on the main job.** With these terms, at 36dfd8d, the gateways took 31.6, 28.7 and 31.3 ms of CPU per query, against 14 for 0.3.0 and 21 before them. Two of three runs
+then failed 52 and 35 of 6,000 queries, with a p99 of 1.7 and 0.8 s. A profile ascribed most of the rise to this term, which computed the same bounds for each tier of keys.
+They are now computed once for each pair of levels; on 300 queries, its results have the same bytes. [Benchmarks](../docs/benchmarks.md#against-030) has the figures after that.

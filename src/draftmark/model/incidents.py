@@ -79,12 +79,18 @@ def _measure_changes(counts: np.ndarray, sums: np.ndarray, edges_us: np.ndarray,
         other_means = np.where(other_counts > 0.5, other_sums / other_counts.clip(0.5), np.nan)
         other_means[:, _NEIGHBOR_COUNT] = means
         neighbors.append(other_means)
-    distances = np.array([means - np.nanmedian(each, 1) for each in neighbors])
+    distances = np.array([means - _compute_medians(each) for each in neighbors])
     scores = np.abs(distances) * roots
     spreads = np.array([_compute_spread(each, own_counts[buckets]) for each in scores])
     best = spreads.argmin()
     changes[buckets] = distances[best] * (scores[best] > INCIDENT_DEVIATION_COUNT * spreads[best])
     return changes
+
+
+def _compute_medians(values: np.ndarray) -> np.ndarray:
+    """Return `np.nanmedian(values, 1)`, which takes many times as long for short rows."""
+    ordered, rows, counts = np.sort(values, 1), np.arange(len(values)), (~np.isnan(values)).sum(1)
+    return (ordered[rows, (counts - 1) // 2] + ordered[rows, counts // 2]) / 2
 
 
 def _compute_spread(magnitudes: np.ndarray, counts: np.ndarray) -> float:

@@ -73,6 +73,7 @@ class _FilterSplit:
         encoding, self._incidents = model.mixture.structure.encoding, model.get_incidents(name)
         self._levels, self._weights = encoding.columns[column].levels, list(encoding.measure_weights[name][VALID:])
         self._level = model.mixture.families[0].marginals.tiers["bin_levels"].item(0, SERIES)
+        self._level_shares: dict[int, np.ndarray] = {}
         self._shares, series = self._compute_shares(self._level), self._read_series()
         (counts, sums), (other_counts, other_sums) = is_touched @ series, ~is_touched @ series
         table_mean = series[1].sum() / (series[0].sum() + TINY)
@@ -108,8 +109,10 @@ class _FilterSplit:
         return (_drop_noise(errors, self._noises, _NOISE_DEVIATION_COUNT) + self._cut_errors).min(0)
 
     def _compute_shares(self, level: int) -> np.ndarray:
-        bins, counts = self._levels.map_fine_bins(level), self._model.mixture.fine_bins[self._column].counts
-        return average_shares(bins, counts, self._fine_shares)
+        if level not in self._level_shares:
+            bins, counts = self._levels.map_fine_bins(level), self._model.mixture.fine_bins[self._column].counts
+            self._level_shares[level] = average_shares(bins, counts, self._fine_shares)
+        return self._level_shares[level]
 
     def _read_series(self) -> np.ndarray:
         """Return the table's [(values, sum), bucket, coarse bin]."""
@@ -193,23 +196,34 @@ class IncidentErrors:
     def _divide_errors(self, splits: dict[int, _FilterSplit], indices: np.ndarray, group_count: int) -> np.ndarray:
         """Return [group, position in `indices`]. A key has its rows' share of the error, or its own excess."""
         part, results, max_errors = self._part, np.zeros((group_count, len(indices))), np.zeros(len(indices))
-        for tier in self._marginals.tiers:
-            positions = slice(*part.keys.searchsorted([tier["first_key"], tier["first_key"] + tier["key_count"]]))
-            if len(keys := part.keys[positions]):
-                errors, key_groups = self._bound_errors(splits, tier, indices), part.key_groups[positions]
+        tiers, level_errors = self._marginals.tiers, dict[tuple[int, int] | None, np.ndarray]()
+        has_sums = (tiers["bucket_counts"][:, SERIES] > 0) & (tiers["weight_counts"][:, SERIES] > 1)
+        starts, stops = part.keys.searchsorted([tiers["first_key"], tiers["first_key"] + tiers["key_count"]])
+        for index in np.flatnonzero(starts < stops).tolist():
+            tier, positions = tiers[index], slice(starts[index], stops[index])
+            levels = (tier["bin_levels"][SERIES], tier["time_levels"][SERIES]) if has_sums[index] else None
+            if levels not in level_errors:
+                level_errors[levels] = self._bound_errors(splits, levels, indices)
+            if (errors := level_errors[levels]).any():
+                keys, key_groups = part.keys[positions], part.key_groups[positions]
                 shares = self._marginals.row_counts.take(keys) / self._grid.row_counts[0]
                 results += np.outer(np.bincount(key_groups, shares, group_count), errors)
-                if tier["bucket_counts"][TOTALS] > 1 and errors.any():
+                if tier["bucket_counts"][TOTALS] > 1:
                     own_errors = np.minimum(self._measure_key_excesses(tier, keys, indices), errors)
                     np.add.at(results, key_groups, (own_errors - np.outer(shares, errors)).clip(0))
                 max_errors = np.maximum(max_errors, errors)
         return np.minimum(results, max_errors)
 
-    def _bound_errors(self, splits: dict[int, _FilterSplit], tier: np.void, indices: np.ndarray) -> np.ndarray:
-        """Return the sums that the table would misplace in the time groups `indices`, with the grids of `tier`."""
+    def _bound_errors(
+        self, splits: dict[int, _FilterSplit], levels: tuple[int, int] | None, indices: np.ndarray
+    ) -> np.ndarray:
+        """Return the sums that the table would misplace in the time groups `indices`.
+
+        `levels` are those of the bins and time buckets in which the keys have sums, or None without such sums.
+        """
         bin_level, time_shares, errors = None, np.zeros(1), np.zeros(len(indices))
-        if tier["bucket_counts"][SERIES] and tier["weight_counts"][SERIES] > 1:
-            bin_level, level = tier["bin_levels"][SERIES], tier["time_levels"][SERIES]
+        if levels:
+            bin_level, level = levels
             shares = _list_shares(self._model, self._part.time_groups, level, indices)
             row_counts = self._grid.row_counts[self._grid.starts[level] : self._grid.starts[level + 1]]
             time_shares = shares @ row_counts / ((shares > 0) @ row_counts)
