@@ -85,6 +85,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     tombstone_tick: int = 0
     origin: TableOrigin | None = None
     may_be_outdated: bool = False  # See controller/reconciliation.py.
+    dropped_tick: int = 0  # At the last reconciliation, the highest tick through which a shard had dropped the rows.
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""

@@ -242,9 +242,10 @@ def test_a_backup_after_a_clock_error_is_restored_with_its_keys_and_ages(tmp_pat
 
 
 def test_a_copy_does_not_await_the_reconciliation_of_its_source():
-    table = restore.TableBackup(TableSchema("events", (), "id", may_be_outdated=True), {}, {})
+    table = restore.TableBackup(TableSchema("events", (), "id", may_be_outdated=True, dropped_tick=1), {}, {})
     (record,) = restore._plan_creation(table, 1, 1, 0, SimpleNamespace(tables={})).values()
     assert not decode_record(record, TableSchema).may_be_outdated
+    assert decode_record(record, TableSchema).dropped_tick == 0
 
 
 @pytest.mark.parametrize("is_same_cluster", [False, True])

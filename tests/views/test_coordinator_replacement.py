@@ -1,12 +1,14 @@
 """What a rebuilt or returned coordinator knows of the changes that reached the shards."""
 
 import asyncio
+import itertools
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.coordinator import copies
 from draftmark.coordinator.context import open_context, ping_node, write_node_record
 from draftmark.coordinator.memory import MemoryCoordinator
@@ -18,6 +20,7 @@ from draftmark.node.joining import verify_coordinator
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
 from draftmark.storage.commands import DropRows, PurgeRows, encode_entry
+from draftmark.storage.model_files import FileReference
 from draftmark.storage.shard_store import ShardStore
 from tests import waiting
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
@@ -41,8 +44,8 @@ def test_lost_ticks_survive_a_rebuild_just_after_the_recovery(tmp_path, monkeypa
     run_scenario(tmp_path, scenario, node_count=1)
 
 
-async def lose_statements(cluster, statements, commands=()):
-    """Rebuild from a node that has missed `statements`, and then `commands` on every shard. Return the new schema."""
+async def lose_statements(cluster, statements, commands=(), shard_ids=None):
+    """Rebuild from a node that has missed `statements`, and then `commands` on `shard_ids`. Return the new schema."""
     await cluster.context.copies.refresh_copies()
     address = cluster.context.topology.nodes["node-2"].address
     await cluster.context.rpc_client.call(address, copies.UPDATE_COPY, (b"", 0), TIMEOUT_S)
@@ -50,7 +53,7 @@ async def lose_statements(cluster, statements, commands=()):
     async with open_sql_runner(cluster) as run_sql:
         for statement in statements:
             await wait_until(partial(run_sql, statement))
-    for shard_id in list(cluster.context.topology.shards) if commands else ():
+    for shard_id in list(shard_ids or cluster.context.topology.shards) if commands else ():
         request = WriteRequest(shard_id, memoryview(encode_entry(list(commands))))
         await ShardClient(cluster.context).call_primary(shard_id, WRITE, request, TIMEOUT_S)
     await cluster.stop_nodes("node-0", "node-1")
@@ -92,7 +95,6 @@ def test_lost_truncation_releases_its_keys_although_its_tombstone_is_purged(tmp_
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the view does not learn the shards' dropped tick")
 def test_models_omit_the_rows_that_a_lost_retention_has_deleted(tmp_path):
     async def scenario(cluster):
         schema = await cluster.create_table()
@@ -103,6 +105,39 @@ def test_models_omit_the_rows_that_a_lost_retention_has_deleted(tmp_path):
         assert count_modelled_rows(await views.acquire_view(view.tick, TIMEOUT_S, schema.table_id), schema) == 0
 
     run_scenario(tmp_path, scenario)
+
+
+def test_model_that_spans_one_shards_dropped_tick_keeps_its_later_rows(tmp_path):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        tick = (await cluster.acquire_view(await cluster.insert_rows(schema, 100))).tick
+        await cluster.acquire_view(await cluster.insert_rows(schema, 30))
+        async with open_sql_runner(cluster) as run_sql:
+            await wait_until(lambda: run_sql("OPTIMIZE TABLE events"))
+        await lose_statements(cluster, [], [DropRows(schema.table_id, tick)], shard_ids=[0])
+        views = (await cluster.start_gateway("host-b"))[1]
+
+        async def has_rebuilt_model():
+            view = await views.acquire_current_view(TIMEOUT_S)
+            view = await views.acquire_view(view.tick, TIMEOUT_S, schema.table_id)
+            assert view.get_retained_tick(schema) == tick
+            return count_modelled_rows(view, schema) == 30
+
+        await wait_until(has_rebuilt_model)
+        async with open_sql_runner(cluster) as run_sql:
+            assert await count_exactly(run_sql) == 30
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_drop_rows_invalidates_only_the_models_with_rows_through_the_tick():
+    cuts = [Cut(0), Cut(10), Cut(30, {0: 15}), Cut(40), Cut(50)]
+    file = FileReference("digest", 1, ("node-0",))
+    models = tuple(ModelRecord(RowRange(*pair, 5), ModelKind.WINDOW, file) for pair in itertools.pairwise(cuts))
+    table = TableView(models, successor=TableView(models)).drop_rows(20)
+    ranges = [RowRange(Cut(20), Cut(30, {0: 20}), 5), RowRange(Cut(30, {0: 20}), Cut(40), 5)]
+    expected = (*(ModelRecord(rows, ModelKind.WINDOW, None) for rows in ranges), models[-1])
+    assert table == TableView(expected, retained_tick=20)
 
 
 def test_node_that_has_met_an_outdated_coordinator_accepts_the_current_one(tmp_path):

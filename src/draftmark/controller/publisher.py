@@ -237,11 +237,15 @@ class Publisher:
             self._staged = None
         tables = {}
         for table_id, schema in schemas.items():
-            if table_id not in previous.tables and table_id not in jobs[0] and not schema.deletion_count:
+            has_removed_rows = schema.deletion_count or schema.dropped_tick
+            if table_id not in previous.tables and table_id not in jobs[0] and not has_removed_rows:
                 continue
             table = previous.tables.get(table_id, TableView())
             table = table.replace_files(moved_files) if moved_files else table
             tables[table_id] = self._updater.update_table(schema, table, jobs, cut)
+            if tables[table_id].retained_tick < schema.dropped_tick <= tick and not cut.lagging_ticks:
+                updated = await self._apply_dropped_tick(schema, tables[table_id], shard_ids)
+                tables[table_id] = updated.record_expiry(table, tick)
         lagging_shards = {key: value or None for key, value in cut.lagging_ticks.items()}
         manifest = Manifest(tables, shard_ids, lagging_shards, previous.shard_generations)
         if manifest.shard_generations != generations:
@@ -249,6 +253,22 @@ class Publisher:
         self._tick, self._manifest = tick, manifest
         if manifest.shard_generations == generations or generations in self._recounted_generations.values():
             self._updater.schedule_jobs(schemas, manifest, cut)
+
+    async def _apply_dropped_tick(self, schema: TableSchema, table: TableView, shard_ids: tuple[int, ...]) -> TableView:
+        """Return `table` without the rows through `schema.dropped_tick`, or unchanged if the recount fails.
+
+        A failure cancels no job: shards that have purged a deletion refuse the recount until the view applies it.
+        """
+        table_id = schema.table_id
+        tables = {table_id: table.drop_rows(schema.dropped_tick)}
+        try:
+            tables = await recount_rows(self._context, {table_id: schema}, tables, shard_ids)
+        except DraftmarkError as error:
+            logger.warning("applying dropped_tick to table %s will be retried: %s", schema.name, error)
+            return table
+        logger.warning("the shards have dropped the rows of table %s through tick %d", schema.name, schema.dropped_tick)
+        self._updater.cancel_jobs(table_id)
+        return tables[table_id]
 
     async def _apply_recoveries(
         self, schemas: dict[str, TableSchema], manifest: Manifest, generations: dict[int, int]

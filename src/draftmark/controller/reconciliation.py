@@ -59,6 +59,7 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
         truncated_tick=truncated_tick,
         truncation_number=truncation_number,
         may_be_outdated=False,
+        dropped_tick=max([schema.dropped_tick, *(state.dropped_tick for state in states)]),
     )
     for number in range(schema.deletion_count + 1, reconciled.deletion_count + 1)[-MAX_DELETION_RECORD_COUNT:]:
         # If no shard has the tombstone, all have purged its rows.

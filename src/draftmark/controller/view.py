@@ -221,6 +221,19 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
             next_start_tick = min([next_start_tick, *returned_ticks])
         return self
 
+    def drop_rows(self, tick: int) -> "TableView":
+        """Drop exactly the rows through `tick`. A model that spans it loses its file, and needs `recount_rows`."""
+        table = self.invalidate_models(lambda model: model.rows.oldest_tick < tick)
+        models = []
+        for model in table.models:
+            if model.rows.oldest_tick >= tick:
+                models.append(model)
+            elif model.rows.end.tick > tick:
+                rows = model.rows.trim_start(tick)
+                start = rows.start if rows.start.tick >= tick else Cut(tick)
+                models.append(ModelRecord(RowRange(start, rows.end, rows.row_count), model.kind, None))
+        return msgspec.structs.replace(table, models=tuple(models), retained_tick=tick, successor=None)
+
     def drop_lagging_rows(self, lag_tick: int, cut: Cut, step_us: int) -> "TableView":
         """Let the rows of lagging shards expire through `lag_tick`, although no model ends there."""
         is_due = lag_tick >= max(cut.min_tick, self.retained_tick) + step_us

@@ -79,6 +79,7 @@ class TableState(msgspec.Struct, frozen=True):
     purged_count: int
     is_dropped: bool
     truncation: tuple[int, int]  # See `ShardState.truncations`.
+    dropped_tick: int
 
 
 class ShardStore:
@@ -151,6 +152,7 @@ class ShardStore:
             self._state.purged_counts.get(table_id, 0),
             self.get_dropped_tick(table_id) == MAX_TICK,
             self._state.truncations.get(table_id, (0, 0)),
+            self.get_dropped_tick(table_id),
         )
 
     def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:
