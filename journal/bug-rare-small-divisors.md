@@ -12,12 +12,19 @@ extreme is discounted as a power-law tail.
 
 **Cost.** Such a quotient is wide, and `auto` scans. Without a gap, the test's quotient stays within ±2%. The accuracy suite was not run again.
 
-**Open.** A sampled delta knows only its extremes, so its small divisors stay unseen if it also has a 0. A rare extreme *difference* of two columns shows in
-neither column: `AVG(extract(epoch FROM done - ts))` was 59.5 ± 0.7% for 90.6 with 40 rows of 20 days, and `AVG(cost / (revenue - rebate))` 0.577 ± 0.2% for
-0.714. The columns' ranges allow such rows in nearly every table, so a width for them would certify no average duration. Extremes of the difference of
-each pair of columns would tell, but need a new statistic in training, which was not tried.
+**Differences as divisors.** `AVG(cost / (revenue - rebate))` was 0.577 ± 0.2% for 0.714: a rare small difference shows in neither column. If the two
+ranges overlap, unsampled rows now may have a difference down to the columns' precision. Every such quotient is then very wide, and `auto` scans, even if no
+row has a small difference. Disjoint ranges keep their width. On a real cluster, `auto` now scans for the case above.
 
-**Tests.** `test_quotient_allows_for_unsampled_small_divisors` in `tests/model/test_rare_rows.py`.
-`test_average_allows_for_unsampled_extreme_differences` is expected to fail.
+**Open.** A sampled delta knows only its extremes, so its small divisors stay unseen if it also has a 0; no fix was tried, and it has no test. Neither was one
+tried for a divisor such as `a + b`, `a - 2 * b` or `a - 100`.
+
+`AVG(extract(epoch FROM done - ts))` was 59.5 ± 0.7% for 90.6 with 40 rows of 20 days. The columns' ranges allow such rows in nearly every table, so a width
+for them would certify no average duration. A check against the columns' averages cannot work either: in the test, the models give those of the two timestamps
+to ±139 s and ±19,000 s, and the error is 14 s. With the same durations between two *numbers*, which have exact totals, `AVG(b - a)` is right. So a fix needs
+exact totals of timestamps in the stored models, which was not tried.
+
+**Tests.** `test_quotient_allows_for_unsampled_small_divisors` and `test_quotient_allows_for_small_differences_only_if_ranges_overlap` in
+`tests/model/test_rare_rows.py`. The duration of `test_average_allows_for_unsampled_extreme_differences` is expected to fail.
 
 An independent test of eight statements with quotients on six hosts found no error or miss; one interval was twice as wide.

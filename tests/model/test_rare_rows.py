@@ -177,10 +177,16 @@ def test_quotient_allows_for_unsampled_small_divisors(state):
         assert table.list_cells("SELECT AVG(cost / nullif(weight, 0)) FROM events")[0].relative_half_width < 0.02
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no column shows that its difference from another is rare"
+@pytest.mark.parametrize(
+    "term",
+    [
+        pytest.param(
+            "extract(epoch from done - ts)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="timestamps have no exact totals"),
+        ),
+        "100 / (revenue - rebate)",
+    ],
 )
-@pytest.mark.parametrize("term", ["extract(epoch from done - ts)", "100 / (revenue - rebate)"])
 def test_average_allows_for_unsampled_extreme_differences(term):
     random = np.random.default_rng(1)
     times = START_US + np.sort(random.integers(0, 1400 * HOUR_US, ROW_COUNT))
@@ -193,6 +199,30 @@ def test_average_allows_for_unsampled_extreme_differences(term):
         "rebate": revenues - replace_rows(random, 0.9 * revenues, 0.001, 4),
     }
     assert_no_miss(JoinedTable("settled", columns), f"SELECT AVG({term}) FROM events")
+
+
+@pytest.mark.parametrize("state", ["settled", "streaming"])
+def test_quotient_allows_for_small_differences_only_if_ranges_overlap(state):
+    random = np.random.default_rng(1)
+    starts = random.integers(0, 10**7, ROW_COUNT)
+    ends = starts + replace_rows(random, random.integers(10**6, 2 * 10**6, ROW_COUNT), 1, 4)
+    times = START_US + np.sort(random.integers(0, 1400 * HOUR_US, ROW_COUNT))
+    columns = {
+        "ts": convert_times(times),
+        "done": convert_times(times + (ends - starts) * 1000),
+        "opened": starts,
+        "closed": ends,
+        "price": random.uniform(100, 200, ROW_COUNT),
+        "fee": random.uniform(0, 20, ROW_COUNT),
+    }
+    table = JoinedTable(state, columns)
+    assert_no_miss(
+        table,
+        "SELECT AVG(price / (closed - opened)) FROM events",
+        "SELECT SUM(price / nullif(opened - closed, 0)) FROM events",
+        "SELECT AVG(price / extract(epoch from done - ts)) FROM events",
+    )
+    assert table.list_cells("SELECT AVG(100 / (price - fee)) FROM events")[0].relative_half_width < 0.02
 
 
 @pytest.mark.parametrize("sign", [1, -1])

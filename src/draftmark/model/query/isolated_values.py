@@ -23,6 +23,7 @@ from draftmark.storage_types import StorageType
 _MAX_POINT_COUNT, _MAX_EVALUATION_COUNT = 64, 100_000
 _MAX_BISECTION_DEPTH = 6
 _MIN_DIVISOR_GAP_RATIO = 10
+_RELATIVE_DIFFERENCES = 10.0 ** -np.arange(16)  # Down to the precision of float64.
 
 
 def list_isolated_values(
@@ -46,6 +47,10 @@ def list_isolated_values(
         is_number = index.summaries[name].type is not StorageType.TIMESTAMP
         if is_number and (small_values := _list_small_values(*list_values(name))):
             result[name,] = _convert_keys(index, plan, name, pa.array(small_values))[None]
+    for node in (node for divisor in divisors for node in _iterate_nodes(divisor) if node.name == "-"):
+        names = tuple(map(_find_key_column, node.arguments))
+        if len(set(names)) == 2 and all(names):
+            result[names] = _list_close_pairs(index, plan, names)
     for node in _iterate_nodes(expression):
         names, keys = _find_compared_keys(node)
         if names and all(names) and not (len(names) == 1 and names[0] in index.dictionaries):
@@ -60,6 +65,24 @@ def _list_small_values(values: np.ndarray, row_counts: np.ndarray) -> list[float
     values, totals = values[order], row_counts[order].cumsum()
     has_gap = (np.abs(values[1:]) > _MIN_DIVISOR_GAP_RATIO * np.abs(values[:-1])) & (2 * totals[:-1] < totals[-1:])
     return values[: has_gap.nonzero()[0].max(initial=-1) + 1].tolist()
+
+
+def _list_close_pairs(index: TableIndex, plan: FilterPlan, names: tuple[str, ...]) -> np.ndarray:
+    """Return [column, candidate] of unequal values of the two columns `names` with differences that approach 0.
+
+    No statistic bounds the difference away from 0 if their ranges overlap. Disjoint ranges give none.
+    """
+    lows, highs = np.transpose([plan.find_value_range(name, includes_exact_rows=False) for name in names])
+    if lows.max() > highs.min():
+        return np.empty((2, 0))
+    center = np.full(len(_RELATIVE_DIFFERENCES), lows.max() / 2 + highs.min() / 2)
+    pairs = np.array([center + np.abs(center).clip(1) * _RELATIVE_DIFFERENCES, center])
+    pairs = np.concatenate([pairs, pairs[::-1]], 1)
+    for values, name in zip(pairs, names, strict=True):
+        if index.summaries[name].type is not StorageType.DOUBLE:
+            values[:] = np.floor(values) + (values > center[0]) * (np.floor(values) <= center[0])
+    pairs = pairs.clip(lows[:, None], highs[:, None])
+    return pairs[:, pairs[0] != pairs[1]]
 
 
 def _list_category_values(index: TableIndex, plan: FilterPlan, name: str) -> np.ndarray:
