@@ -43,4 +43,5 @@ An independent test of 260 random filtered queries on six hosts found no error, 
 
 **Cost on the main job.** With these terms, at 36dfd8d, the gateways took 31.6, 28.7 and 31.3 ms of CPU per query, against 14 for 0.3.0 and 21 before them. Two of three runs
 then failed 52 and 35 of 6,000 queries, with a p99 of 1.7 and 0.8 s. A profile ascribed most of the rise to this term, which computed the same bounds for each tier of keys.
-They are now computed once for each pair of levels; on 300 queries, its results have the same bytes. [Benchmarks](../docs/benchmarks.md#against-030) has the figures after that.
+They are now computed once for each pair of levels; on 300 queries, its results have the same bytes. That gave no measurable gain on the main job:
+[three more runs](../docs/benchmarks.md#against-030) all failed queries. The terms stay, since without them answers are wrong with `max_error_met`. The overload is open.

@@ -46,6 +46,7 @@ timeout or size. None is less strict about behavior that is still promised.
 | `test_suite.py` | The pooled class `all` may fail beside the planted one | It contains the planted misses. The verdict is asserted again. |
 | `test_access.py`, `test_user_sessions.py` | A session ends after a new password | It had only to gain no rights. |
 | `test_http_limits.py`, `test_memory_cap.py` | The connections are authenticated, by two users | The limits have the same values, and now count authenticated connections. |
+| `test_election_and_membership.py`, in 46655a1 | The reported controller also answers no ping | The same limit and assertion. A new test has the controller that answers. |
 | `test_routing_history.py` | One more key stays | The bound on all others is unchanged. |
 | `cause_drift` (38be4f7, a later reader) | The scenario also turns off `table_trend` | As strict. It covers 100% with `drift` and 59% without. With `table_trend` on, it covers 97% without `drift`, and so would not test that term. |
 | The sweep's tie check (ef984da, a later reader) | A tied cell accepts only the values of its peers | Stricter than before, but it accepts some wrong ranks: cells count as peers if they have a value in common, also across partitions, and for adjacent `dense_rank` values. A partition of two groups passed with rank 3. Open: `test_rank_of_a_cell_that_is_no_peer_is_reported`. |

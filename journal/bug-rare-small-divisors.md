@@ -16,8 +16,8 @@ extreme is discounted as a power-law tail.
 ranges overlap, unsampled rows now may have a difference down to the columns' precision. Every such quotient is then very wide, and `auto` scans, even if no
 row has a small difference. Disjoint ranges keep their width. On a real cluster, `auto` now scans for the case above.
 
-**Open.** A sampled delta knows only its extremes, so its small divisors stay unseen if it also has a 0; no fix was tried, and it has no test. Neither was one
-tried for a divisor such as `a + b`, `a - 2 * b` or `a - 100`.
+**Open.** A sampled delta knows only its extremes, so its small divisors stay unseen if it also has a 0; no fix was tried. Neither was one
+tried for a divisor such as `a + b` or `a - 2 * b`. Both cases of `test_quotient_allows_for_new_and_for_computed_small_divisors` are expected to fail.
 
 `AVG(extract(epoch FROM done - ts))` was 59.5 ± 0.7% for 90.6 with 40 rows of 20 days. The columns' ranges allow such rows in nearly every table, so a width
 for them would certify no average duration. A check against the columns' averages cannot work either: in the test, the models give those of the two timestamps

@@ -268,3 +268,11 @@ Seed 6701 on eight cores, with `--light-load --mean-row-count 4000` and one host
 
 One run of seed 1911 at 46655a1, on eight cores and without the hook, was clean, with exact queries of up to 3.2 s. It had `pause-controller` twice, `kill-controller`,
 `pause-node`, `cut-gateway-controller`, the two one-way cuts and `pause-controller`. Each paused controller was replaced within 1.3 s.
+
+### Full runs after those changes
+
+Each had all 54 scenarios and eight cores of its own. The test suite and other clusters used the host's other cores.
+
+| Seed | Source | Result |
+|---|---|---|
+| 1911 | e0651dc | Clean; exact queries of up to 5.8 s under cuts |

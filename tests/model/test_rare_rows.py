@@ -201,6 +201,20 @@ def test_average_allows_for_unsampled_extreme_differences(term):
     assert_no_miss(JoinedTable("settled", columns), f"SELECT AVG({term}) FROM events")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored value shows these small divisors")
+@pytest.mark.parametrize(
+    ("state", "divisor"), [("streaming", "nullif(distance, 0)"), ("settled", "(revenue + rebate)")]
+)
+def test_quotient_allows_for_new_and_for_computed_small_divisors(state, divisor):
+    random = np.random.default_rng(1)
+    distances = replace_rows(random, random.uniform(100, 900, ROW_COUNT), 0, 5000)
+    distances[-8000:-4000:1000] = 0.001
+    revenues = random.uniform(100, 200, ROW_COUNT)
+    rebates = replace_rows(random, 0.9 * revenues, 0.001, 4) - revenues
+    columns = {"distance": distances, "revenue": revenues, "rebate": rebates}
+    assert_no_miss(JoinedTable(state, columns), f"SELECT AVG(100 / {divisor}) FROM events")
+
+
 @pytest.mark.parametrize("state", ["settled", "streaming"])
 def test_quotient_allows_for_small_differences_only_if_ranges_overlap(state):
     random = np.random.default_rng(1)
