@@ -580,6 +580,14 @@ def test_long_avro_decimal_is_a_bad_record(scale, size_bytes):
         build_decimal_converter(scale).convert_value(stream.getvalue())
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="fastavro indexes the list from its end")
+def test_negative_avro_index_is_a_bad_record():
+    field = {"name": "code", "type": {"type": "enum", "name": "e", "symbols": ["x", "y"]}}
+    converter = AvroConverter(json.dumps({"type": "record", "name": "r", "fields": [field]}), "")
+    with pytest.raises(DraftmarkError):
+        converter.convert_value(b"\1")
+
+
 def test_new_stream_reports_the_gap_after_its_skipped_offset(table, producer, consume_until):
     produce_ids(producer, table, range(12), 900_000)
     with pytest.raises(DraftmarkError, match=r"but not 1; --skip-to 0 \d+ accepts the loss"):

@@ -187,3 +187,26 @@ def test_discard_all_in_a_block_keeps_the_default_read_only_mode(connection, req
 def test_deletion_with_a_name_that_postgres_cannot_resolve_is_refused(connection, requests, sql):
     with pytest.raises(psycopg.Error):
         connection.execute(sql)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="search_path is split regardless of its quotes")
+@pytest.mark.parametrize("search_path", ["'a, public'", '"PUBLIC"'])
+def test_quoted_schema_is_not_public(connection, requests, search_path):
+    with pytest.raises(errors.UndefinedTable):
+        connection.execute(f"SET search_path = {search_path}; TRUNCATE t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Parse only splits its text")
+def test_malformed_parse_prevents_a_deletion_in_its_pipeline(connection, requests):
+    pgconn = connection.pgconn
+    pgconn.nonblocking = 0
+    pgconn.enter_pipeline_mode()
+    pgconn.send_prepare(b"malformed", b"SELEC 1")
+    pgconn.send_query_params(b"TRUNCATE t", [])
+    pgconn.pipeline_sync()
+    with connection.lock:
+        for _ in range(2):  # Each of the two commands has a result and its terminator.
+            connection.wait(psycopg.generators.fetch_many(pgconn))
+        connection.wait(psycopg.generators.fetch(pgconn))
+    pgconn.exit_pipeline_mode()
+    assert requests == []
