@@ -276,3 +276,4 @@ Each had all 54 scenarios and eight cores of its own. The test suite and other c
 | Seed | Source | Result |
 |---|---|---|
 | 1911 | e0651dc | Clean; exact queries of up to 5.8 s under cuts |
+| 1910 | 3a9f15c | Clean; 5.4 s |
