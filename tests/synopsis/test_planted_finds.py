@@ -4,6 +4,7 @@ from datetime import datetime
 from functools import cache
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from draftmark.model.estimation.model_set import ModelSet
@@ -32,8 +33,8 @@ def generate_rows(type_name, values, lane_count=5):
 
 def list_coverage(table, sql, selection=""):
     """Return whether each interval holds. `sql` has the outputs `lane` and `value`."""
-    expected = {row["lane"]: row["value"] for row in table.answer_from_rows(sql).table.to_pylist()}
-    rows = table.answer_from_models(f"{sql} {selection}").table.to_pylist()
+    expected = {row["lane"]: row["value"] for row in table.answer_from_rows(sql.format("")).table.to_pylist()}
+    rows = table.answer_from_models(sql.format(selection) if "{}" in sql else f"{sql} {selection}").table.to_pylist()
     return [row["value_low"] <= expected[row["lane"]] <= row["value_high"] for row in rows]
 
 
@@ -60,23 +61,49 @@ def build_equal_lanes(seed):
     return build_table(*rows, "settled", seed=seed)
 
 
+@cache
+def build_identical_lanes(seed):
+    """Exactly 200 rows of each of 500 lanes have x > 1 and y < 0.5."""
+    schema, _ = generate_rows("FLOAT8", np.zeros(1))
+    order = np.random.default_rng(0).permutation(400_000)
+    values = (np.arange(400_000) * 10**6, order % 500, 0.5 + order // 500 % 2, 0.25 + order // 1000 % 2 / 2)
+    rows = pa.table(list(values), names=schema.to_arrow().names).cast(schema.to_arrow())
+    return build_table(schema, rows, "settled", seed=seed)
+
+
+LANE_COUNTS = "SELECT lane, COUNT(*) AS value FROM events WHERE x > 1 AND y < 0.5 GROUP BY 1"
+RANKED_COUNTS = f"SELECT *, rank() OVER (ORDER BY value DESC) AS position FROM ({LANE_COUNTS}) AS lanes"
+SERIES_LIMIT = LANE_COUNTS.replace("SELECT lane, COUNT(*) AS value", "SELECT lane") + " ORDER BY COUNT(*) DESC LIMIT 1"
+
+
 @pytest.mark.parametrize(
-    ("template", "selection"),
+    ("sql", "selection"),
     [
-        ("{}", "ORDER BY value DESC LIMIT 1"),
-        ("{}", "ORDER BY -value LIMIT 1"),
-        ("{}", "HAVING COUNT(*) > 230"),
-        pytest.param(
-            "SELECT * FROM ({}) AS lanes",
-            "ORDER BY value DESC LIMIT 1",
-            marks=pytest.mark.xfail(strict=True, reason="only the aggregating stage's selection widens the intervals"),
-        ),
+        (LANE_COUNTS, "ORDER BY value DESC LIMIT 1"),
+        (LANE_COUNTS, "ORDER BY -value LIMIT 1"),
+        (LANE_COUNTS, "HAVING COUNT(*) > 230"),
+        (f"SELECT * FROM ({LANE_COUNTS}) AS lanes", "ORDER BY value DESC LIMIT 1"),
+        (f"SELECT * FROM ({LANE_COUNTS}) AS lanes", "WHERE value > 230"),
+        (f"SELECT * FROM ({LANE_COUNTS} ORDER BY 2 DESC LIMIT 200) AS lanes", "ORDER BY value DESC LIMIT 1"),
+        (f"SELECT lane, SUM(value) AS value FROM ({LANE_COUNTS}) AS lanes GROUP BY 1", "ORDER BY 2 DESC LIMIT 1"),
+        (f"SELECT lane, value FROM ({RANKED_COUNTS}) AS ranked", "WHERE position = 1"),
+        (LANE_COUNTS.replace("AS value", "AS value, SUM(COUNT(*)) OVER ()"), "ORDER BY value DESC LIMIT 1"),
+        (LANE_COUNTS.replace("AS value", "AS value, SUM(COUNT(*)) OVER ()"), "HAVING COUNT(*) > 230"),
+        (f"{LANE_COUNTS} UNION ALL SELECT -1, 0", "ORDER BY value DESC LIMIT 1"),
+        (LANE_COUNTS.replace("lane", "CASE WHEN lane < 499 THEN lane ELSE -1 END AS lane"), "ORDER BY 2 DESC LIMIT 1"),
+        (LANE_COUNTS.replace("GROUP BY 1", "{} GROUP BY 1"), f"AND lane IN ({SERIES_LIMIT})"),
     ],
 )
-def test_selected_groups_are_covered(template, selection):
-    sql = template.format("SELECT lane, COUNT(*) AS value FROM events WHERE x > 1 AND y < 0.5 GROUP BY 1")
+def test_selected_groups_are_covered(sql, selection):
     coverage = np.concatenate([list_coverage(build_equal_lanes(seed), sql, selection) for seed in range(8)])
     assert len(coverage) >= 8 and coverage.mean() >= 0.95
+
+
+@pytest.mark.parametrize(("operator", "expected"), [(">", 0), ("<=", 500)])
+def test_count_of_groups_beside_a_threshold_is_covered(operator, expected):
+    sql = f"SELECT COUNT(*) AS value FROM ({LANE_COUNTS} HAVING COUNT(*) {operator} 200) AS lanes"
+    rows = [build_identical_lanes(seed).answer_from_models(sql).table.to_pylist()[0] for seed in range(8)]
+    assert sum(row["value_low"] <= expected <= row["value_high"] for row in rows) >= 7
 
 
 def test_maximum_can_be_the_last_timestamp():

@@ -5,6 +5,7 @@ from functools import partial
 from itertools import compress
 from typing import cast
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -38,7 +39,7 @@ from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.certain_claims import find_claimed_cells, widen_unproven_cells
 from draftmark.sql.execution.group_ids import prefix_group_ids, request_group_ids
 from draftmark.sql.execution.precision import compute_relative_errors, is_number_type
-from draftmark.sql.execution.projection import GroupSelector, Projection, project_rows
+from draftmark.sql.execution.projection import GroupSelector, Projection, compute_miss_rate_share, project_rows
 from draftmark.sql.execution.regroup import regroup_frame
 from draftmark.sql.execution.result_cells import convert_interval
 from draftmark.sql.execution.row_sources import Recording, RecordingSource, ReplayedSource, RowSource
@@ -82,6 +83,7 @@ from draftmark.sql.planning.predicate_algebra import NO_ROWS
 from draftmark.table_sizes import combine_column
 
 _COUNT_ROWS = Measure("count")
+_MIN_SHARE_REDUCTION = 2  # Wider intervals add contenders, so a smaller change of the miss rate repeats no query.
 
 
 @dataclass(frozen=True)
@@ -148,14 +150,17 @@ def _build_lookup_table(subquery: Subquery, frame: Frame) -> LookupTable:
 
 
 class _Executor:
-    def __init__(self, source: RowSource) -> None:
-        self._source = source
+    def __init__(self, source: RowSource, miss_rate_share: float) -> None:
+        self._source, self._miss_rate_share = source, miss_rate_share
         self._tables: dict[int, LookupTable] = {}
         self.max_selection_error = 0.0
+        self.contender_ratio = 1.0  # The largest product of the ratios of nested stages.
+        self.aggregation_count = 0
 
     async def run_stage(self, stage: Stage, keeps_possible_rows: bool, is_empty: bool = False) -> Projection:
         """With `is_empty`, no row of the result is needed, so the table is not read."""
         source, is_empty = stage.source, is_empty or stage.limit == 0
+        sibling_ratio, self.contender_ratio = self.contender_ratio, 1.0
         for subquery in stage.subqueries:
             combines_rows = keeps_possible_rows or isinstance(source, WindowScan)
             await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
@@ -172,6 +177,8 @@ class _Executor:
             )
         if projection.selection_errors is not None:
             self.max_selection_error = projection.selection_errors.max(initial=self.max_selection_error)
+            self.contender_ratio *= projection.compute_contender_ratio(keeps_possible_rows)
+        self.contender_ratio = max(self.contender_ratio, sibling_ratio)
         return projection
 
     async def _run_subquery(self, subquery: Subquery, needs_certain_rows: bool, is_empty: bool) -> None:
@@ -221,6 +228,9 @@ class _Executor:
     ) -> GroupEstimates:
         if is_empty or aggregation.predicate == NO_ROWS:
             return _build_empty_estimates(aggregation)
+        if self._miss_rate_share < 1:
+            aggregation = msgspec.structs.replace(aggregation, miss_rate_share=self._miss_rate_share)
+        self.aggregation_count += 1
         estimates = await self._get_source(rows).aggregate(aggregation, select_groups)
         if estimates.selection_error and select_groups.keeps_possible_rows:
             raise build_needs_exact_error("the estimates do not decide which rows a subquery's LIMIT selects")
@@ -304,7 +314,8 @@ def _convert_output(plan: SelectPlan, frame: Frame, index: int) -> list[pa.Array
 
 
 async def _replay_stage(stage: Stage, recording: Recording, uses_limits: bool) -> Frame:
-    return (await _Executor(ReplayedSource(recording, uses_limits)).run_stage(stage, keeps_possible_rows=False)).frame
+    executor = _Executor(ReplayedSource(recording, uses_limits), recording.miss_rate_share)
+    return (await executor.run_stage(stage, keeps_possible_rows=False)).frame
 
 
 async def _compute_limits(stage: Stage, recording: Recording, frame: Frame) -> Frame:
@@ -360,20 +371,33 @@ async def _withdraw_unproven_claims(
     return has_rows & ~is_marked, max_error, decided_masks
 
 
+async def _run_root_stage(stage: Stage, source: RowSource) -> tuple[Projection, Recording, float]:
+    """Repeat `stage` with wider intervals until they allow for its selections. Also return the selection error."""
+    share = 1.0
+    while True:
+        recording = Recording(miss_rate_share=share)
+        executor = _Executor(RecordingSource(source, recording) if stage.can_lose_width else source, share)
+        try:
+            projection = await executor.run_stage(stage, keeps_possible_rows=False)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.INVALID_REQUEST or recording.has_certain_bounds:
+                raise
+            await _replay_stage(stage, recording, True)  # It raises an error that is certain.
+            message = f"the estimates give an error that the rows may not ({error.message})"
+            raise build_needs_exact_error(message) from None
+        is_adjusted_by_source = isinstance(stage.source, AggregateScan) and executor.aggregation_count == 1
+        needed_share = compute_miss_rate_share(executor.contender_ratio)
+        if is_adjusted_by_source or needed_share >= (share / _MIN_SHARE_REDUCTION if share < 1 else 1):
+            return projection, recording, executor.max_selection_error
+        share = needed_share
+
+
 async def execute_select(plan: SelectPlan, source: RowSource, max_absolute_error: float = 0.0) -> SelectResult:
     """A cell with a half-width of at most `max_absolute_error` counts as having no relative error."""
-    recording = Recording()
-    executor = _Executor(RecordingSource(source, recording) if plan.stage.can_lose_width else source)
-    try:
-        projection = await executor.run_stage(plan.stage, keeps_possible_rows=False)
-    except DraftmarkError as error:
-        if error.code is not ErrorCode.INVALID_REQUEST or recording.has_certain_bounds:
-            raise
-        await _replay_stage(plan.stage, recording, True)  # It raises an error that is certain.
-        raise build_needs_exact_error(f"the estimates give an error that the rows may not ({error.message})") from None
+    projection, recording, selection_error = await _run_root_stage(plan.stage, source)
     frame, has_rows = projection.frame, projection.frame.has_rows
     outputs = [_convert_output(plan, frame, index) for index in range(len(frame.columns))]
-    max_relative_error = np.maximum(projection.compute_max_error(max_absolute_error), executor.max_selection_error)
+    max_relative_error = np.maximum(projection.compute_max_error(max_absolute_error), selection_error)
     decided_masks: dict[int, np.ndarray] = {}
     if not recording.has_certain_bounds and _needs_proof(plan, outputs):
         try:
@@ -394,4 +418,4 @@ async def execute_select(plan: SelectPlan, source: RowSource, max_absolute_error
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
     group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
     table = pa.Table.from_arrays(arrays, schema=schema)
-    return SelectResult(table, float(max_relative_error), float(executor.max_selection_error), group_ids, decided_masks)
+    return SelectResult(table, float(max_relative_error), float(selection_error), group_ids, decided_masks)

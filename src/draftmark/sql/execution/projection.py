@@ -17,10 +17,19 @@ from draftmark.sql.execution.precision import ErrorTarget, compute_relative_erro
 from draftmark.sql.execution.selection import Selection, select_rows
 from draftmark.sql.execution.visible_errors import classify_cells
 from draftmark.sql.expressions import build_needs_exact_error
-from draftmark.sql.planning.plan import Stage
+from draftmark.sql.planning.plan import Stage, collect_measures
 
 # Each side of an interval misses at a quarter of the stated rate. A cut gathers one side's misses from all contenders.
 _MAX_CONTENDER_RATIO = 3
+
+
+def compute_miss_rate_share(contender_ratio: float) -> float:
+    """Return the share of the stated miss rate that each interval may have, if the listed ones are to keep that rate.
+
+    Among similar groups, a selection lists those whose errors favor them, so it gathers the misses of all. The rate
+    therefore shrinks with the listed share of the contenders (the false coverage rate of Benjamini and Yekutieli).
+    """
+    return min(_MAX_CONTENDER_RATIO / contender_ratio, 1.0)
 
 
 @dataclass(frozen=True)
@@ -69,6 +78,22 @@ class Projection:
             is_wide |= has_wide_cell
             may_be_empty &= ~is_blank
         return is_wide | may_be_empty
+
+    def compute_contender_ratio(self, keeps_possible_rows: bool) -> float:
+        """Return the number of rows that the stage might select, per row that it selects."""
+        stage, errors, listed, ratio = self.stage, self.selection_errors, self.indices, 1.0
+        if errors is None:
+            return ratio
+        if len(listed):
+            ratio += int(np.count_nonzero(errors) - np.count_nonzero(errors[listed])) / len(listed)
+        can_pass, source = self.selection.can_pass, self.selection.frame
+        if keeps_possible_rows and can_pass is not None and collect_measures(stage.condition, stage.source):
+            # The bounds of a later aggregate rest on the rows that certainly pass, and on those that certainly fail.
+            _, is_certain, has_rows, is_selected = (fill_mask(mask, source.row_count) for mask in source.masks)
+            undecided_count = int(np.count_nonzero(can_pass & has_rows & ~is_certain))
+            counts = [int(np.count_nonzero(mask)) for mask in (is_selected, is_certain, ~can_pass)]
+            ratio = max([ratio, *(1 + undecided_count / count for count in counts if count)])
+        return ratio
 
     def include_contenders(self) -> Frame:
         """Return `frame` with every row that LIMIT and OFFSET might select, for an operator that combines rows."""
@@ -129,9 +154,7 @@ class GroupSelector:
     def adjust_for_selection(self, aggregation: Aggregation, estimates: GroupEstimates) -> Aggregation | None:
         """Return the aggregation to estimate instead, unless the listed groups of `estimates` keep the stated rate.
 
-        Among similar groups, a selection lists those whose errors favor them, so it gathers the misses of all. Each
-        interval's miss rate therefore shrinks with the listed share of the contenders (the false coverage rate of
-        Benjamini and Yekutieli).
+        A source calls this before it refines any group. The executor allows for the selections of other stages.
         """
         if not aggregation.is_selected:
             return None
@@ -141,12 +164,9 @@ class GroupSelector:
             if error.code is not ErrorCode.INVALID_REQUEST:
                 raise
             return None  # The executor gets the same error, and checks that it is certain.
-        errors, listed = projection.selection_errors, projection.indices
-        if errors is None or not len(listed):
-            return None
-        contender_count = len(listed) + int(np.count_nonzero(errors) - np.count_nonzero(errors[listed]))
-        share = _MAX_CONTENDER_RATIO * len(listed) / contender_count
-        return msgspec.structs.replace(aggregation, miss_rate_share=share) if share < 1 else None
+        share = compute_miss_rate_share(projection.compute_contender_ratio(self.keeps_possible_rows))
+        is_smaller = share < aggregation.miss_rate_share
+        return msgspec.structs.replace(aggregation, miss_rate_share=share) if is_smaller else None
 
     def find_inexact_groups(self, estimates: GroupEstimates) -> tuple[np.ndarray, np.ndarray]:
         """As `find_imprecise_groups`, but also return each group whose hard limits may prevent a proof."""

@@ -77,6 +77,7 @@ class Recording:
 
     results: dict[tuple[Any, ...], list[Any]] = field(default_factory=dict)
     has_certain_bounds: bool = True
+    miss_rate_share: float = 1.0  # Of its aggregations.
 
 
 @dataclass(frozen=True)
