@@ -7,6 +7,7 @@ import pytest
 
 from draftmark.coordinator import records
 from draftmark.coordinator.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_COUNT, Entry
+from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -38,7 +39,9 @@ def run_with_coordinator(test):
 async def test_key_listing_and_member_health(coordinator):
     await coordinator.commit_transaction({}, {"listed/a": b"1", "listed/b": b"", "listed": b"2"})
     assert sorted(await coordinator.list_keys("listed/")) == ["listed/a", "listed/b"]
-    assert (await coordinator.check_members())[:2] == ((), ())
+    health = await coordinator.check_members()
+    assert not health.unreachable_members and not health.alarms
+    assert isinstance(coordinator, EtcdCoordinator) or not health.defective_versions  # The installed etcd may be one.
 
 
 @run_with_coordinator

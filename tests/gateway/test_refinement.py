@@ -150,12 +150,14 @@ def test_imprecise_top_identifiers_get_a_long_scan_only_if_they_would_be_refused
             monkeypatch.setattr(Refiner, "is_saturated", lambda self: True)
             with pytest.raises(DraftmarkError, match="too wide"):
                 await gateway.execute_statement(QueryRequest(sql, max_error=3e-6, allow_wide=False), ADMIN)
+            saturated = await gateway.execute_statement(QueryRequest(sql, max_error=4e-6), ADMIN)
             monkeypatch.setattr(Refiner, "is_saturated", lambda self: False)
-            return scanned, await gateway.execute_statement(QueryRequest(sql, max_error=2e-6), ADMIN)
+            return scanned, saturated, await gateway.execute_statement(QueryRequest(sql, max_error=2e-6), ADMIN)
 
-    scanned, estimated = asyncio.run(run())
+    scanned, *estimates = asyncio.run(run())
     assert scanned.max_error_met and scanned.table[1][0].as_py() == np.sum((customers == 7919) & (values < 0.3))
-    assert not (estimated.max_error_met or estimated.rows_scanned) and estimated.table[0] == scanned.table[0]
+    for estimated in estimates:
+        assert not (estimated.max_error_met or estimated.rows_scanned) and estimated.table[0] == scanned.table[0]
 
 
 def test_auto_scans_a_table_whose_models_are_being_rebuilt(open_gateway, shipments_table, monkeypatch):

@@ -267,21 +267,26 @@ def test_unknown_key_is_refused_if_an_override_precedes_the_copying_of_keys(
     async def scenario(cluster):
         schema = await create_table_with_home(cluster, monkeypatch, 0)
         new_schema = await cluster.create_table("new", has_complete_keys=True)
+        keys = ["key", "permanent:key", "open", "permanent:stream:open"]
         async with lose_changes(cluster, [0]):
-            await write_batches_as_version_0_3(cluster, monkeypatch, schema, ["key", "permanent:key"])
+            await write_batches_as_version_0_3(cluster, monkeypatch, schema, keys)
             if not is_recovered_by_version_0_3:
                 await cluster.coordinator.commit_transaction({}, {UNCOPIED_KEYS_KEY: b"0"})
         if is_recovered_by_version_0_3:
             await cluster.insert_rows(schema, 1)
             await begin_key_migration(cluster)
         await wait_until(partial(asyncio.to_thread, list_lost_keys, cluster.context.topology))
-        for key in ("key", "permanent:key", "new"):
-            with pytest.raises(DraftmarkError, match=r"whether .* is new.*cluster accept-duplicates") as refusal:
-                await write_keyed_batch(cluster, schema, key)
-            assert not refusal.value.retryable
-        await write_keyed_batch(cluster, new_schema, "new")
-        assert await accept_duplicates(cluster.context.topology) == ["events"]
-        await write_keyed_batch(cluster, schema, "new")
+        await wait_for_complete_view(cluster)
+        async with open_sql_runner(cluster) as run_sql:
+            row_count = await count_exactly(run_sql)
+            for key in (*keys, "new"):
+                with pytest.raises(DraftmarkError, match=r"whether .* is new.*cluster accept-duplicates") as refusal:
+                    await write_keyed_batch(cluster, schema, key)
+                assert not refusal.value.retryable
+            await write_keyed_batch(cluster, new_schema, "new")
+            assert await accept_duplicates(cluster.context.topology) == ["events"]
+            await write_keyed_batch(cluster, schema, "new")
+            assert await count_exactly(run_sql) == row_count + 999
 
     if is_recovered_by_version_0_3:
         monkeypatch.setattr(recovered_shards, "record_lost_ticks", do_nothing)

@@ -414,6 +414,14 @@ def test_view_keeps_the_expiries_of_the_grace_period_and_one_more():
     assert table.expiries == tuple(Expiry(time_s * 10**6, time_s - 10) for time_s in range(940, 1001, 10))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they leave only once their model is retrained")
+def test_expired_rows_of_a_returned_shard_leave_at_the_next_tick():
+    rows = RowRange(Cut(900, {0: 10}), Cut(910), 5)
+    table = TableView((ModelRecord(RowRange(Cut(10), Cut(500, {0: 10}), 5), ModelKind.DELTA, None),))
+    table = replace(table, models=(*table.models, ModelRecord(rows, ModelKind.DELTA, None)))
+    assert table.drop_models(600, Cut(1000)).retained_tick == 500
+
+
 def test_rows_age_from_the_end_of_the_delay_of_their_tick(tmp_path, monkeypatch):
     async def scenario(cluster):
         schema = await cluster.create_table(retention_us=HOUR_US)
