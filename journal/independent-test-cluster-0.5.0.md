@@ -49,7 +49,7 @@ Of 17 mutations of the fixes, 15 failed a test. The reserves of a purge and of t
 No assertion was loosened without a replacement. The expected failure for the expired rows of a returned shard became a weaker promise: they
 still leave only at retraining, and answers are `stale` until then. The bound on recorded delays rose from 20 to 50 with their redesign.
 
-`test_retention_that_is_corrected_before_it_applies_deletes_no_row` timed out once while it waited for a successor. It then passed 61 times, and the cause is unknown.
+`test_retention_that_is_corrected_before_it_applies_deletes_no_row` timed out once while it waited for a successor. It then passed 61 times, and the cause was [found later](test-reviews.md#the-timeout-of-the-corrected-retention).
 
 ## Open
 

@@ -42,7 +42,7 @@ Not changed:
   ones included, and an error 55000 would still count as unexpected. No rule, limit or workload changed.
   `kill-controller` passed on 9b82b76. `pause-two-nodes` with seed 4 got 174 partial and 19 stale answers through that transport, and no 55000. It failed
   `retention`, because rows of partial answers expired late. The same scenario and seed passed on 0.4.0 and on 7962ac6, in one run each. The probable fix is
-  4687dfa, which postpones less expiry after a delayed tick; that was not confirmed.
+  4687dfa, which postpones less expiry after a delayed tick; that was [confirmed later](test-reviews.md#late-expiry-in-pause-two-nodes).
 - The three removed `xfail` tests of deletions, and the console's, now pass with the same or more inputs.
 - The cases of `test_hidden_columns.py` moved to `sql/test_visible_errors.py`, with a lower threshold. One assertion had no replacement: that
   `answer_columns = off` also omits `may_be_empty`, from the rows and their description. It is back as `test_rows_without_answer_columns_match_their_description`.

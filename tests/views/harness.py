@@ -26,7 +26,8 @@ from draftmark.sql.aggregation import Aggregation, And, Measure
 from draftmark.tasks import cancel_tasks
 
 TIMEOUT_S = 120.0
-COMMON_CONFIG = {"coordinator": CoordinatorConfig("embedded", ()), "secret": "test"}
+# Nodes with the same secret and host_id share their training slots, so each test process has its own secret.
+COMMON_CONFIG = {"coordinator": CoordinatorConfig("embedded", ()), "secret": uuid.uuid4().hex}
 COUNT_ALL = Aggregation(predicate=And(), group_keys=(), measures=(Measure("count", None),))
 
 

@@ -204,8 +204,9 @@ def test_retention_that_is_corrected_before_it_applies_deletes_no_row(tmp_path, 
             await cluster.acquire_view(time.time_ns() // 1000)  # A tick from before the step may still be open.
             await cluster.insert_rows(schema, 10_000)
             await cluster.views.optimize_table(schema, TIMEOUT_S)
+            advance_all_clocks(monkeypatch, round(TIMEOUT_S * 1e6))  # The new rows must outlast the slowest training.
             with suspend_rebuilds(monkeypatch):
-                await run_sql("ALTER TABLE events SET (retention = '40 seconds')")
+                await run_sql("ALTER TABLE events SET (retention = '1 hour')")
                 await wait_until(lambda: has_successor(True))
                 await run_sql("ALTER TABLE events SET (retention = '40 days')")
             await wait_until(lambda: has_successor(False))

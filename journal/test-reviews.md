@@ -1,0 +1,66 @@
+# Reviews of changed tests
+
+Each change to an existing test between 4c165f7 and 1315b77, checked by someone who did not write it. Four replacements were weaker and are
+strict again. No restored assertion found a new bug. Changes of imports alone are omitted. Tests are under `tests/`.
+
+| Test | Change | Why | As strict? |
+|---|---|---|---|
+| `postgres/test_hidden_columns` | Deleted | Replaced on purpose (6df78f4): `allow_wide` refuses, not `answer_columns`. | Yes. `sql/test_visible_errors` has its cases at 2% instead of 10%, `test_session` the columns and the notice, and `gateway/test_safe_answers` the remedy. |
+| `postgres/test_session` | Partial answers need `allow_partial` | On purpose (6df78f4) | Stricter: both values of `answer_columns`, and `COPY`. |
+| `postgres/test_transactions` | Three `xfail` marks removed | Fixed (39020b7) | Stricter: more inputs and narrower error types. |
+| `views/test_recovered_shards` | Two refused retries now succeed | On purpose (dfd3d66): a retry stores the lost rows. | Yes: exact row counts. `test_lost_pieces` counts each row's copies. |
+| | The `xfail` case of a key without a copy became its own test | Fixed by a refusal (dfd3d66) | **No.** It lost both unfinished batches and the row count. Restored; they pass. |
+| `views/test_lost_coordinator_data` | The watermark's `xfail` passes with `min_tick` | On purpose (9b82b76): only the operator can know it. | Yes. The refusal without it is asserted, and `min_tick` does not raise the recovery view's tick, which the other assertion reads. |
+| | Format 2 became 3 | New format (111a11d) | Yes |
+| `views/test_retention_limits` | The `xfail` for a returned shard's expired rows was deleted | Answers became `stale` (9b82b76), but the rows still leave late. | **No.** The known issue is open and had no test. Restored. |
+| `views/test_coordinator_replacement` | An `xfail` mark removed | Fixed (111a11d) | Yes: the same assertion. |
+| `views/test_coordinator_copies` | Calls `read_versioned_copy` | Renamed, with a second result | Yes |
+| `store/test_deduplication` | Reads `StoredKey` | On purpose (dfd3d66): the lookup no longer takes a batch id. | Yes: the same ticks, and `is_released` too. |
+| `store/test_encodings` | One more argument of `read_run` | New signature | Yes |
+| `client/test_client` | An insert that 0.2.0 began is refused | On purpose (45d53b4), with an upgrade step | Yes: both methods, and the row count. |
+| `client/test_commands` | The test of 0.2.0's file key was deleted; other messages | On purpose (45d53b4): a search of rows replaces that key. | Yes. The search does not depend on the path, and the test of a moved file asserts its refusal. |
+| | Three `xfail` cases pass, on tables that `age_table` marks as old | Fixed (45d53b4). The old set-up made a current table. | Yes. The empty partition value keeps its `xfail`. |
+| `client/test_consume` | Two `xfail` marks removed | Fixed (5d07d54) | Stricter. The message names the topic's id only where brokers give one. |
+| `gateway/test_refinement` | Top identifiers get the long scan only without `allow_wide` | On purpose (6df78f4), with an upgrade step | **No.** Nothing checked that a saturated gateway still returns the estimates by default. Restored; it passes. |
+| | A rounded estimate is checked through `allow_wide` | The refusal moved to the gateway. | Yes |
+| `gateway/test_console` | A longer expected text; an `xfail` mark removed | Fixed (1d7092f) | Stricter |
+| `gateway/test_offloading`, `postgres/fake_gateway`, `sql/test_statements`, `sql/fixtures/refusals.sql` | Users have any setting | On purpose (6df78f4) | Yes |
+| `test_structure` | New packages in the layers | New code | Stricter: one more forbidden import. |
+| `model/test_random_schemas` | `low == value == high` counts as covered | The test was wrong: for an infinite value, its tolerance gave NaN. | Yes: finite values are judged as before. |
+| `coordinator/test_format_upgrade`, `test_fence` | Format 3; joins as a node | New format (111a11d) | Yes |
+| `coordinator/test_contract` | Compares two fields of `MemberHealth` | The new third one depends on the installed etcd (ea1061c). | **No** for the memory and embedded coordinators, where it must be empty. Restored; it passes. |
+| `coordinator/test_etcd_authentication` | The same | The same | Yes: it runs only on etcd, and `test_etcd_defects` checks that field. |
+| `backup/test_recovered_shards_in_backups` | An `xfail` case records the loss first | Fixed by a refusal (dfd3d66) | Yes: the same refusals, and again after a second restore. |
+| `faults/test_lost_coordinator` | The rebuild gets `--min-watermark` | On purpose (5cf169f; the test followed in e7f47f0) | Yes: the refusal without it is asserted. |
+| `faults/transport`, `differential/comparison` | They set `allow_` settings | New defaults (6df78f4) | Yes: they receive and check the same answers as before. |
+| `loading/test_text_formats` | Another message for `CST` | On purpose: it names the cause. | Yes |
+| `sql/test_buckets` | `source_time_zone` became a step | New representation | Stricter: four more keys. |
+
+## The timeout of the corrected retention
+
+`test_retention_that_is_corrected_before_it_applies_deletes_no_row` set a retention of 40 s after `OPTIMIZE TABLE`, and waited for a successor that
+keeps the newest rows. If training takes over 40 s, those rows have expired too. The successor then has nothing to rebuild and replaces the view
+at once, which is correct. The test was wrong.
+
+Training could take that long because of the harness. Nodes with the same secret and host id share training slots through lock files, and every
+in-process cluster had the same ones. So a test waited for any other test process on the machine that was training or compiling kernels.
+
+| Forced condition | Result |
+|---|---|
+| Empty kernel cache | `OPTIMIZE` took 111 s. The wait timed out at the same line, and the view had no rows. |
+| Another process holds the `merge-small` slot for 55 s | The wait timed out at the same line. |
+| The same, with a secret per process | Passed in 8 s |
+
+The original failure left no log, so which of the two delayed it is unknown. Each test process now has its own secret. The test's retention is
+1 hour, and its clocks advance by the timeout of the training, so every run has the slow case. Without the product's fix, it still counts 10,000 of 30,000 rows.
+
+**Wrong guess.** Compilation seemed to be the whole cause, until a run with a full cache took 73 s beside the run with the empty one.
+
+## Late expiry in `pause-two-nodes`
+
+The recorded history of the failed run has one tick that waited 20.7 s for two lagging shards. After it, rows from before the pause expired when
+they were between 40.4 and 40.7 s old, with a retention of 20 s. That is the behaviour of 9b82b76, which the run's report names as its installed copy:
+it counted the wait for shards that never answer as the tick's delay, and postponed all earlier rows by it. 4687dfa corrected both.
+
+Only the second correction had a test. `test_timeout_of_a_lagging_shard_postpones_no_expiry` forces the wait. With both reverted, a partial answer keeps
+1,000 expired rows; with only the first reverted, the recorded delay is too long.
