@@ -4,9 +4,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.estimation.cell_state import ROWS
+from draftmark.model.estimation.cell_state import HIGH, ROWS, SKIPPED
 from draftmark.model.estimation.intervals import CENTER, LOWER, UPPER, VARIANCE
-from draftmark.model.estimation.spans import SKIPPED
 from draftmark.model.estimation.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import CODE_SHIFT, MAX_LEVEL, ONE_BITS
@@ -23,6 +22,7 @@ _RUN_ROUNDING = 1.4  # A cell reads whole runs, which have on average this many 
 _UNIT_PRIORITY_ROW_COUNT = 5000.0
 _PRIORITY_EXPONENT = 0.7
 _MIN_PRIORITY = 0.002
+_CELL_COST = 200.0  # In sampled rows. A cell whose part of the budget is smaller keeps its hard limits.
 _MIN_GROWTH = 1.9  # Reading a cell again does not pay for fewer rows than this multiple.
 _ERROR_MARGIN = 0.85
 
@@ -32,6 +32,17 @@ class Effort(NamedTuple):
 
     max_error: float = 0.02
     sampled_row_budget: float = 2e7
+
+
+class Ranking(NamedTuple):
+    """Only `cell_count` cells, with the largest `target`, are used. One that cannot be among them stops reading."""
+
+    target: int = ROWS
+    cell_count: int = 0  # 0 if the pass does not rank.
+    is_contender: np.ndarray = np.empty(0, np.bool_)  # By cell. It is empty if all are.
+
+
+NO_RANKING = Ranking()
 
 
 @compile_helper
@@ -65,26 +76,45 @@ def _compute_priority(row_count: float) -> float:
 
 
 @compile_kernel
-def plan_first_round(cells: np.ndarray, budget: float) -> tuple[np.ndarray, np.ndarray]:
-    """Return each cell's level and its pilot's. They depend only on the grids."""
-    needs, priorities = np.zeros(len(cells)), np.zeros(len(cells))
+def plan_first_round(cells: np.ndarray, budget: float, is_contender: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return each cell's level and its pilot's. They depend only on the grids, and on `Ranking.is_contender`."""
+    indices, count = np.empty(len(cells), np.int64), 0
+    needs, sizes = np.empty(len(cells)), np.empty(len(cells))
     for index, cell in enumerate(cells):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
-        if cell.demand:
-            needs[index] = cell.supply if cell.supply <= 2 * _MAX_FIRST_ROW_COUNT else _MAX_FIRST_ROW_COUNT
-            priorities[index] = _compute_priority(cell.model[ROWS] + cell.resolved[ROWS])
+        if cell.demand and (len(is_contender) == 0 or is_contender[index]):
+            # Dependent filters can match far more rows than the models expect.
+            size = np.sqrt(max(cell.model[ROWS] + cell.resolved[ROWS], 1.0) * cell.limits[ROWS, HIGH])
+            indices[count], needs[count], sizes[count] = (
+                index,
+                cell.supply + _CELL_COST,
+                size / _UNIT_PRIORITY_ROW_COUNT,
+            )
+            count += 1
+    priorities = np.minimum(sizes[:count] * sizes[:count], sizes[:count]) + _MIN_PRIORITY
+    indices = indices[:count][_find_cap(needs[:count], priorities, budget) * priorities >= _CELL_COST]
+    needs, priorities = needs[: len(indices)], priorities[: len(indices)]
+    for position, index in enumerate(indices):
+        cell = cells[index]
+        needs[position] = cell.supply if cell.supply <= 2 * _MAX_FIRST_ROW_COUNT else _MAX_FIRST_ROW_COUNT
+        priorities[position] = _compute_priority(cell.model[ROWS] + cell.resolved[ROWS])
     cap = _find_cap(needs, priorities, _FIRST_ROUND_SHARE * budget)
     levels, pilot_levels = np.full(len(cells), SKIPPED), np.full(len(cells), NO_PILOT)
-    for index, cell in enumerate(cells):
-        prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
-        if cell.demand:
-            row_count = min(needs[index], cap * priorities[index])
-            row_count *= 1 if row_count >= cell.supply / 2 else 1 / _RUN_ROUNDING
-            levels[index] = _find_level(cell, row_count)
-            pilot_row_count = min(_PILOT_SHARE * row_count, _MAX_PILOT_ROW_COUNT)
-            if pilot_row_count >= _MIN_PILOT_ROW_COUNT:
-                pilot_levels[index] = _find_level(cell, pilot_row_count)
+    for position, index in enumerate(indices):
+        cell, row_count = cells[index], min(needs[position], cap * priorities[position])
+        row_count *= 1 if row_count >= cell.supply / 2 else 1 / _RUN_ROUNDING
+        levels[index] = _find_level(cell, row_count)
+        pilot_row_count = min(_PILOT_SHARE * row_count, _MAX_PILOT_ROW_COUNT)
+        if pilot_row_count >= _MIN_PILOT_ROW_COUNT:
+            pilot_levels[index] = _find_level(cell, pilot_row_count)
     return levels, pilot_levels
+
+
+def find_contenders(ranking: Ranking, results: np.ndarray) -> Ranking:
+    if not 0 < ranking.cell_count < len(results):
+        return ranking
+    threshold = np.partition(results[:, ranking.target, LOWER], -ranking.cell_count)[-ranking.cell_count]
+    return ranking._replace(is_contender=~(results[:, ranking.target, UPPER] < threshold))
 
 
 @compile_helper
@@ -107,25 +137,30 @@ def plan_next_round(
     cells: np.ndarray,
     residuals: np.ndarray,
     results: np.ndarray,
+    current_levels: np.ndarray,
+    is_contender: np.ndarray,
     targets: np.ndarray,
     quantile: float,
     effort: Effort,
-    current_levels: np.ndarray,
-) -> np.ndarray:
-    """Return a lower level for each cell that should be read again, and otherwise SKIPPED."""
-    needs, priorities = np.zeros(len(cells)), np.zeros(len(cells))
-    for index, cell in enumerate(cells):
-        growth = (
-            _compute_growth(results, index, targets, quantile, effort.max_error) if current_levels[index] > 0 else 0.0
-        )
-        if growth:
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the cells to read again, and the levels of all. Lower their `current_levels`, and clear their sums."""
+    indices, needs, priorities, count = np.empty(len(cells), np.int64), np.empty(len(cells)), np.empty(len(cells)), 0
+    for index, level in enumerate(current_levels):
+        if level <= 0 or (len(is_contender) and not is_contender[index]):
+            continue
+        growth = _compute_growth(results, index, targets, quantile, effort.max_error)
+        if growth > 0:
             read_count = max(residuals[index].row_count, 1.0)
-            needs[index] = min(growth * read_count * _RUN_ROUNDING, max(cell.supply, _MIN_GROWTH * read_count))
-            priorities[index] = _compute_priority(results[index, ROWS, CENTER])
-    cap, levels = _find_cap(needs, priorities, effort.sampled_row_budget), np.full(len(cells), SKIPPED)
-    for index, cell in enumerate(cells):
-        row_count = min(needs[index], cap * priorities[index])
-        if needs[index] and row_count >= _MIN_GROWTH * residuals[index].row_count:
+            needs[count] = min(growth * read_count * _RUN_ROUNDING, max(cells[index].supply, _MIN_GROWTH * read_count))
+            indices[count], priorities[count] = index, _compute_priority(results[index, ROWS, CENTER])
+            count += 1
+    cap = _find_cap(needs[:count], priorities[:count], effort.sampled_row_budget)
+    levels, sums = np.full(len(cells), SKIPPED), residuals.view(np.float64).reshape(len(cells), -1)
+    for position, index in enumerate(indices[:count]):
+        cell, row_count = cells[index], min(needs[position], cap * priorities[position])
+        if row_count >= _MIN_GROWTH * residuals[index].row_count:
             level = _find_level(cell, row_count if row_count >= cell.supply else row_count / _RUN_ROUNDING)
-            levels[index] = level if level < current_levels[index] else SKIPPED
-    return levels
+            if level < current_levels[index]:
+                levels[index] = current_levels[index] = level
+                sums[index] = 0
+    return np.flatnonzero(levels != SKIPPED), levels

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.estimation import answers
-from draftmark.model.estimation.allocation import Effort
+from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking
 from draftmark.model.estimation.axes import convert_from_ordinals, list_occupied_bins
 from draftmark.model.estimation.cell_state import HIGH, LOW, ROWS, SUM, VALUES
 from draftmark.model.estimation.conditions import compile_conditions
@@ -81,7 +81,12 @@ class Evaluation:
             passes[filter_, operand or columns.get(filter_)][measure] = target
         if aggregation.group_keys and all(filter_ != ALL_ROWS for filter_, _ in passes):
             passes[ALL_ROWS, None] = {}
-        self._passes = sorted(passes.items(), key=lambda item: item[0][0] != ALL_ROWS)  # The first lists the groups.
+        top, self._ranking = aggregation.top_groups, NO_RANKING
+        ranked = aggregation.measures[top.measure_index] if top else None
+        # The first pass lists the groups, and if possible ranks them.
+        self._passes = sorted(passes.items(), key=lambda item: (item[0][0] != ALL_ROWS, ranked not in item[1]))
+        if top and ranked and self._passes and ranked.function in ("count", "sum") and ranked in self._passes[0][1]:
+            self._ranking = Ranking(self._passes[0][1][ranked] or ROWS, top.group_count)
         self.effort = effort._replace(sampled_row_budget=effort.sampled_row_budget / max(len(passes), 1))
 
     def estimate_groups(self, grouping: Grouping) -> GroupEstimates:
@@ -105,15 +110,15 @@ class Evaluation:
 
     def _estimate_batch(self, grouping: Grouping, effort: Effort, forecast: ModelForecast) -> GroupEstimates:
         aggregation, intervals, limits = self.aggregation, dict(self._known), {}
-        listed, may_be_empty = np.zeros(1, np.int64), None
+        listed, may_be_empty, ranking = np.zeros(1, np.int64), None, self._ranking
         for (filter_, operand), targets in self._passes:
             conditions = grouping.conditions
             if filter_ != ALL_ROWS:
                 conditions = compile_conditions(self.view, And((aggregation.predicate, filter_)))
             with ByteScope():
                 refined = {target for target in targets.values() if target is not None}
-                result = estimate_cells(grouping, conditions, operand, refined, self.quantile, effort)
-                self.read_row_count += result.read_row_count
+                result = estimate_cells(grouping, conditions, operand, refined, self.quantile, effort, ranking)
+                self.read_row_count, ranking = self.read_row_count + result.read_row_count, result.ranking
                 is_never_null = bool(aggregation.group_keys and operand) and filter_ == ALL_ROWS
                 is_never_null = is_never_null and not can_be_null(grouping, conditions, operand)
                 if aggregation.group_keys and may_be_empty is None:

@@ -12,6 +12,10 @@ from draftmark.model.estimation.cell_state import (
     FIRST_FILTER_FEATURE,
     HIGH,
     LOW,
+    MAX_ROWS,
+    MAX_SUM,
+    MODEL_ROWS,
+    MODEL_SUM,
     NOISE,
     ROWS,
     SUM,
@@ -171,9 +175,13 @@ def _integrate_strata(
     tier: Any,
     window: Any,
     stratum: int,
+    is_decided: bool,
     scratch: tuple[np.ndarray, np.ndarray, np.ndarray],
 ) -> bool:
-    """Fill the features and outputs of `scratch` for the strata from `stratum` on. Return False if none has a row."""
+    """Fill the features and outputs of `scratch` for the strata from `stratum` on. Return False if none has a row.
+
+    Unless `is_decided`, the limits hold for every subset of the matching rows.
+    """
     sums, features, outputs = scratch
     _clear_sums(sums, _IN_TOTALS, _IN_TOTALS + 1)
     _read_parts(grids, value, tier, window, TOTALS, stratum, (0, 0), sums[_IN_TOTALS])
@@ -191,7 +199,7 @@ def _integrate_strata(
     mean = _divide_or_zero(_weigh(sums, _IN_TOTALS, SUM, totals.shares), range_values)
     for target in range(NOISE + 1):
         features[0, target] = _weigh(sums, _IN_TOTALS, target, totals.control_shares)
-    read_rows, is_decided = max(range_rows, features[0, ROWS]), True
+    read_rows = max(range_rows, features[0, ROWS])
     for index in range(len(filters.columns)):
         if window.bin_level < 0 or index >= len(filters.steps):
             row_rate, value_rate = row_rate * filters.pass_rates[index], value_rate * filters.pass_rates[index]
@@ -326,6 +334,16 @@ def _add_slice(
     return True
 
 
+@compile_helper
+def _add_outline(window: Any, outputs: np.ndarray, outline: np.ndarray) -> None:
+    if outputs[2 * ROWS + HIGH]:
+        outline[MAX_ROWS] += outputs[2 * ROWS + HIGH]
+        outline[MAX_SUM] += outputs[2 * SUM + HIGH] + outputs[_ROUNDING]
+        if window.has_sums:
+            outline[MODEL_SUM] += outputs[_MODEL_SUM]
+        outline[MODEL_ROWS] += outputs[_MODEL_ROWS]
+
+
 @compile_hot_kernel
 def integrate_grids(
     grids: StoredGrids,
@@ -338,8 +356,12 @@ def integrate_grids(
     slices: np.ndarray,
     cells: np.ndarray,
     feature_totals: np.ndarray,
+    outlines: np.ndarray,
 ) -> int:
-    """Add to `cells` and to `feature_totals` [cell, feature, total]. Return the number of unresolved `slices`."""
+    """Add to `cells` and to `feature_totals` [cell, feature, total]. Return the number of unresolved `slices`.
+
+    If there are `outlines` [cell, OUTLINE_FIELD_COUNT], add only to those.
+    """
     features, outputs = allocate_stack(_FEATURES_BYTES), allocate_stack(_OUTPUTS_BYTES)
     scratch = (
         view_array(allocate_stack(_SUMS_BYTES), broadcast(0.0), _SUMS_SHAPE),
@@ -349,7 +371,8 @@ def integrate_grids(
     feature_lanes = view_array(features, 0.0, (_FEATURES_SHAPE[0], _FEATURES_SHAPE[1], LANE_COUNT))
     output_lanes = view_array(outputs, 0.0, (_OUTPUT_COUNT, LANE_COUNT))
     (strata, groups), window_count, slice_count, has_filter = selection[:2], 0, 0, False
-    is_unfiltered = selection.sample_rate < 1  # A complete sample is more exact than rounded sums.
+    is_outline = len(outlines) > 0
+    is_unfiltered = selection.sample_rate < 1 and not is_outline  # A complete sample is more exact than rounded sums.
     for index, column in enumerate(filters.columns):
         has_filter |= column.range_count > 0 and index < len(filters.steps)
         is_unfiltered &= column.range_count == 0
@@ -380,12 +403,6 @@ def integrate_grids(
                 continue
             first_stratum, has_rows = -LANE_COUNT, False
             for index in range(first, stop):
-                next_cell = (
-                    groups[np.uint64(min(index + PREFETCH_ITEM_COUNT, stop - 1))] * ranges.group_count + time_group
-                )
-                prefetch_item(cells, next_cell)
-                for total in (ROWS, UNSUMMED):
-                    prefetch_item(feature_totals[np.uint64(next_cell)], total)
                 stratum, cell = (
                     int(strata[np.uint64(index)]),
                     np.uint64(groups[np.uint64(index)] * ranges.group_count + time_group),
@@ -393,11 +410,22 @@ def integrate_grids(
                 if stratum >= first_stratum + LANE_COUNT:
                     first_stratum, has_rows = (
                         stratum,
-                        _integrate_strata(grids, filters, value, tier, window, stratum, scratch),
+                        _integrate_strata(grids, filters, value, tier, window, stratum, not is_outline, scratch),
                     )
+                if not has_rows:
+                    continue
                 lane = np.uint64(stratum - first_stratum)
+                if is_outline:
+                    _add_outline(window, output_lanes[:, lane], outlines[cell])
+                    continue
+                next_cell = (
+                    groups[np.uint64(min(index + PREFETCH_ITEM_COUNT, stop - 1))] * ranges.group_count + time_group
+                )
+                prefetch_item(cells, next_cell)
+                for total in (ROWS, UNSUMMED):
+                    prefetch_item(feature_totals[np.uint64(next_cell)], total)
                 lanes = output_lanes[:, lane], feature_lanes[:, :, lane]
-                if has_rows and _add_slice(selection, window, *lanes, cells[cell], feature_totals[cell]):
+                if _add_slice(selection, window, *lanes, cells[cell], feature_totals[cell]):
                     record, slice_count = slices[np.uint64(slice_count)], slice_count + 1
                     record.cell, record.stratum, record.window = cell, stratum, window_count
             window_count += 1

@@ -18,6 +18,7 @@ from draftmark.model.estimation.cell_state import (
     MISMATCH,
     NOISE,
     ROWS,
+    SKIPPED,
     SUM,
     UNSUMMED,
     VALUES,
@@ -127,13 +128,33 @@ def _store_interval(
 
 
 @compile_helper
+def _limit_mean(cell: Any, min_count: float, max_count: float) -> tuple[float, float]:
+    min_sum, max_sum = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
+    minimum = max(cell.extremes[LOW], min_sum / (max_count if min_sum > 0 else min_count))
+    return minimum, max(min(cell.extremes[HIGH], max_sum / (min_count if max_sum > 0 else max_count)), minimum)
+
+
+@compile_helper
+def _bound_unread(cell: Any, substitutes: np.ndarray, has_value: bool, results: Any) -> None:
+    """Without its sample, a cell has only the models' integral and the hard limits."""
+    for target in range(SUM + 1 if has_value else VALUES):
+        model = cell.resolved[target] + cell.model[target]
+        model += substitutes[target - VALUES] * cell.model[UNSUMMED] if target != ROWS else 0.0
+        rounding = cell.rounding if target == SUM else 0.0
+        low, high = cell.limits[target, LOW] - rounding, cell.limits[target, HIGH] + rounding
+        _store_interval(model, np.inf, np.inf, low, high, np.inf, results[target])
+    if has_value:
+        low, high = _limit_mean(cell, max(cell.limits[VALUES, LOW], 1.0), max(cell.limits[VALUES, HIGH], 1.0))
+        mean = results[SUM, CENTER] / results[VALUES, CENTER]
+        _store_interval(mean, np.inf, np.inf, low, high, np.inf, results[MEAN])
+
+
+@compile_helper
 def _bound_mean(cell: Any, sums: Any, square: float, substitutes: np.ndarray, totals: tuple, results: Any) -> None:
     count, count_variance, variance = totals[VALUES], results[VALUES, VARIANCE], results[SUM, VARIANCE]
     min_count = max(cell.limits[VALUES, LOW], sums.matches[VALUES], 1.0)
     max_count = max(cell.limits[VALUES, HIGH], 1.0)
-    min_sum, max_sum = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
-    minimum = max(cell.extremes[LOW], min_sum / (max_count if min_sum > 0 else min_count))
-    maximum = max(min(cell.extremes[HIGH], max_sum / (min_count if max_sum > 0 else max_count)), minimum)
+    minimum, maximum = _limit_mean(cell, min_count, max_count)
     mean, rounding = totals[SUM] / count if count > 0 else np.nan, cell.rounding / min_count
     negative, positive = _bound_value_residuals(cell, sums, mean, substitutes)
     mean_variance = max(variance - 2 * mean * sums.covariance + mean * mean * count_variance, 0.0) / count**2
@@ -160,19 +181,28 @@ def bound_cells(
     predictor: Predictor,
     residuals: np.ndarray,
     indices: np.ndarray,
+    levels: np.ndarray,
     quantile: float,
     has_value: bool,
     all_results: np.ndarray,
-) -> None:
-    """Fill `all_results[cell, target, (CENTER, LOWER, UPPER, VARIANCE)]` for the cells `indices`."""
-    square = quantile * quantile
+) -> float:
+    """Fill `all_results[cell, target, (CENTER, LOWER, UPPER, VARIANCE)]` for the cells `indices`.
+
+    They were read at their `levels`. Return the number of sampled rows in their `residuals`.
+    """
+    square, row_count = quantile * quantile, 0.0
     for position, index in enumerate(indices):
         following = indices[min(position + PREFETCH_ITEM_COUNT, len(indices) - 1)]
         prefetch_item(cells, following)
-        prefetch_item(residuals, following)
-        prefetch_item(feature_totals[following], 0)
+        if levels[following] != SKIPPED:
+            prefetch_item(residuals, following)
+            prefetch_item(feature_totals[following], 0)
         cell, sums, results = cells[index], residuals[index], all_results[index]
         coefficients, substitutes = predictor.coefficients[index, : cell.feature_count], predictor.substitutes[index]
+        if levels[index] == SKIPPED and cell.demand:
+            _bound_unread(cell, substitutes, has_value, results)
+            continue
+        row_count += sums.row_count
         unsummed_rows = _sum_predictions(coefficients, feature_totals[index], UNSUMMED)
         totals = (
             _compute_total(cell, sums, coefficients, feature_totals[index], ROWS),
@@ -195,3 +225,4 @@ def bound_cells(
         minimum, maximum = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
         _store_interval(totals[SUM], down + cell.rounding, up + cell.rounding, minimum, maximum, variance, results[SUM])
         _bound_mean(cell, sums, square, substitutes, totals, results)
+    return row_count

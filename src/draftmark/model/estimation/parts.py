@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from draftmark.model.estimation.allocation import Effort
+from draftmark.model.estimation.allocation import Effort, Ranking
 from draftmark.model.estimation.cell_state import add_cells
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
@@ -41,6 +41,7 @@ def estimate_cells(
     targets: Collection[int],
     quantile: float,
     effort: Effort,
+    ranking: Ranking,
 ) -> PassResult:
     filtered, scattered, unpredicted = list[StratumChoice](), list[StratumChoice](), None
     for choice in grouping.get_choices(conditions):
@@ -58,4 +59,4 @@ def estimate_cells(
         unpredicted = cells, residuals
     if conditions.remainder or isinstance(operand, RowExpression):
         effort = effort._replace(sampled_row_budget=effort.sampled_row_budget / DECODED_ROW_COST)
-    return run_pass(replace(request, unpredicted=unpredicted) if unpredicted else request, quantile, effort)
+    return run_pass(replace(request, unpredicted=unpredicted) if unpredicted else request, quantile, effort, ranking)

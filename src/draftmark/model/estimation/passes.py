@@ -5,11 +5,20 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from draftmark.model.estimation.allocation import NO_PILOT, Effort, plan_first_round, plan_next_round
+from draftmark.model.estimation.allocation import (
+    NO_PILOT,
+    NO_RANKING,
+    Effort,
+    Ranking,
+    find_contenders,
+    plan_first_round,
+    plan_next_round,
+)
 from draftmark.model.estimation.cell_state import (
     FIRST_FILTER_FEATURE,
     MATCH,
     NOISE,
+    OUTLINE_FIELD_COUNT,
     RESIDUALS,
     SLICE,
     SUM,
@@ -25,13 +34,14 @@ from draftmark.model.estimation.intervals import MEAN, VARIANCE, bound_cells
 from draftmark.model.estimation.pilot import create_products, fill_priors, fit_predictor, scan_pilots
 from draftmark.model.estimation.residuals import scan_residuals
 from draftmark.model.estimation.shrinkage import choose_estimates
-from draftmark.model.estimation.spans import SKIPPED, list_read_rows, plan_reads
+from draftmark.model.estimation.spans import list_read_rows, plan_reads
 from draftmark.model.estimation.store import StoredSet, StoredSynopsis
 from draftmark.model.estimation.time_windows import MAX_PIECE_COUNT, WINDOW, TimeRanges, rank_windows
 from draftmark.query_budget import charge_bytes, check_budget
 
 _MAX_ROUND_COUNT = 3
 _MIN_MAGNITUDE, _MAX_MAGNITUDE = 1e-140, 1e140  # Beyond these, variances can underflow or overflow.
+_NO_OUTLINES = np.empty((0, OUTLINE_FIELD_COUNT))
 
 
 @dataclass(frozen=True)
@@ -67,6 +77,7 @@ class PassResult:
     cells: np.ndarray  # CELL
     residuals: np.ndarray  # RESIDUALS
     read_row_count: float
+    ranking: Ranking  # For the query's further passes.
 
 
 class _Scan:
@@ -91,15 +102,29 @@ class _Scan:
         scan_residuals(*self._prepare_reads(predictor.pilot_levels, levels), predictor, grid_values, residuals)
 
 
-def _integrate_source(source: Source, ranges: TimeRanges, cells: np.ndarray, feature_totals: np.ndarray) -> _Scan:
+def _integrate_source(
+    source: Source,
+    ranges: TimeRanges,
+    cells: np.ndarray,
+    feature_totals: np.ndarray,
+    outlines: np.ndarray = _NO_OUTLINES,
+) -> _Scan:
     stored_set, range_count = source.stored_set, MAX_PIECE_COUNT * len(ranges.groups)
     windows = np.empty(len(stored_set.grids.tiers) * range_count, WINDOW)
     slices = np.empty(len(source.selection.strata) * range_count, SLICE)
     charge_bytes(slices.nbytes // MAX_PIECE_COUNT, "the strata of the groups")
     inputs = stored_set.grids, source.stored.time_profile, source.filters, source.value, source.selection, ranges
-    slice_count = integrate_grids(*inputs, windows, slices, cells, feature_totals)
+    slice_count = integrate_grids(*inputs, windows, slices, cells, feature_totals, outlines)
     rank_windows(stored_set.sample.times, slices[:slice_count], windows)
     return _Scan(source, windows, slices[:slice_count])
+
+
+def outline_cells(request: PassRequest) -> np.ndarray:
+    """Return [cell, OUTLINE_FIELD_COUNT], at a fraction of the cost of a pass."""
+    outlines, cells = np.zeros((request.cell_count, OUTLINE_FIELD_COUNT)), create_cells(0)
+    for source in request.sources:
+        _integrate_source(source, request.ranges, cells, np.empty((0, 0, 0)), outlines)
+    return outlines
 
 
 def _create_predictor(cell_count: int, feature_count: int, pilot_levels: np.ndarray) -> Predictor:
@@ -132,7 +157,7 @@ def _has_representable_variance(request: PassRequest) -> bool:
     return magnitude == 0 or _MIN_MAGNITUDE < magnitude < _MAX_MAGNITUDE
 
 
-def run_pass(request: PassRequest, quantile: float, effort: Effort) -> PassResult:
+def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ranking = NO_RANKING) -> PassResult:
     cell_count, has_variance = request.cell_count, _has_representable_variance(request)
     quantile = quantile if has_variance else np.inf  # Only the hard limits remain.
     feature_count = FIRST_FILTER_FEATURE + 2 * request.control_count if request.control_count else 1
@@ -143,7 +168,7 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort) -> PassResul
         add_cells(cells, request.unpredicted[0])
     sources = [source for source in request.sources if source.stored.level]
     scans = [_integrate_source(source, request.ranges, cells, feature_totals) for source in sources]
-    levels, pilot_levels = plan_first_round(cells, effort.sampled_row_budget)
+    levels, pilot_levels = plan_first_round(cells, effort.sampled_row_budget, ranking.is_contender)
     predictor = _create_predictor(cell_count, feature_count, pilot_levels)
     fill_priors(
         cells, feature_totals, request.mean, request.magnitude, predictor, inverse_scales := np.empty(cell_count)
@@ -161,20 +186,22 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort) -> PassResul
         request.unpredicted[1]["max_errors"][:, 1, MATCH, 1] = request.unpredicted[1]["max_weighted"][:, 1, 0] > 0
         residuals[:] = request.unpredicted[1]
     results = np.zeros((cell_count, MEAN + 1, VARIANCE + 1))
-    indices, current_levels, read_row_count = np.arange(cell_count), levels, 0.0
+    indices, current_levels, read_row_count = np.arange(cell_count), levels.copy(), 0.0
     for remaining_count in range(_MAX_ROUND_COUNT - 1, -1, -1):
         for scan in scans:
             scan.add_residuals(predictor, levels, residuals)
-        bound_cells(cells, feature_totals, predictor, residuals, indices, quantile, request.has_value, results)
-        read_row_count += residuals["row_count"][indices].sum()
+        inputs = cells, feature_totals, predictor, residuals, indices, levels
+        read_row_count += bound_cells(*inputs, quantile, request.has_value, results)
+        ranking = find_contenders(ranking, results)
         remaining = effort._replace(sampled_row_budget=effort.sampled_row_budget - read_row_count)
         if not remaining_count or remaining.sampled_row_budget <= 0:
             break
-        levels = plan_next_round(cells, residuals, results, request.targets, quantile, remaining, current_levels)
-        if not len(indices := np.flatnonzero(levels != SKIPPED)):
+        state = cells, residuals, results, current_levels, ranking.is_contender
+        indices, levels = plan_next_round(*state, request.targets, quantile, remaining)
+        if not len(indices):
             break
-        residuals[indices] = request.unpredicted[1][indices] if request.unpredicted else 0
-        current_levels[indices] = levels[indices]
+        if request.unpredicted:
+            residuals[indices] = request.unpredicted[1][indices]
     if has_variance:
         choose_estimates(cells, feature_totals, predictor, quantile, effort.max_error, request.targets, results)
-    return PassResult(results, cells, residuals, read_row_count)
+    return PassResult(results, cells, residuals, read_row_count, Ranking(is_contender=ranking.is_contender))

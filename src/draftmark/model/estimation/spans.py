@@ -4,6 +4,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from draftmark.model.estimation.cell_state import SKIPPED
 from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.vectors import (
     LANE_COUNT,
@@ -17,7 +18,6 @@ from draftmark.model.estimation.vectors import (
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS
 
-SKIPPED = -1  # As the level of a cell.
 MIXED = -1  # As the state of a vector.
 
 VECTOR = np.dtype(

@@ -6,10 +6,25 @@ import numpy as np
 
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.table_view import TableView
+from draftmark.model.jit import compile_kernel
 
 _MAX_SLICE_COUNT = 50_000  # Beyond it, conditions on categories are filters instead of selecting strata.
 _STRATA_PER_DOUBLING = 50  # A group of this many strata costs as much as one stratum of twice the rows.
 _DECIDED_FACTOR = 0.01  # The preference for a set that leaves no filter to the sample.
+
+
+@compile_kernel
+def _select_strata(
+    codes: np.ndarray, mask: np.ndarray, other_codes: np.ndarray, other_mask: np.ndarray, row_counts: np.ndarray
+) -> tuple[np.ndarray, float]:
+    """Return the strata whose codes pass both masks, and their number of rows."""
+    strata, count, row_count = np.empty(len(codes) + 1, np.int32), 0, 0.0
+    for stratum in range(len(codes)):
+        strata[count] = stratum
+        count += mask[np.uint32(codes[stratum])] & other_mask[np.uint32(other_codes[stratum])]
+    for stratum in strata[:count]:
+        row_count += row_counts[stratum]
+    return strata[:count], row_count
 
 
 def choose_strata(
@@ -30,12 +45,11 @@ def choose_strata(
     for columns, codes in stored.stratum_codes.items():
         if not usable.issuperset(columns):
             continue
-        row_counts, is_selected = stored.stratum_row_counts[columns], None
-        for name, column_codes in zip(columns, codes, strict=True):
-            if name in masks:
-                is_selected = masks[name].take(column_codes) & (True if is_selected is None else is_selected)
-        strata = np.arange(len(row_counts)) if is_selected is None else is_selected.nonzero()[0]
-        cost = float(stored.row_count if is_selected is None else row_counts.take(strata).sum())
+        row_counts = stored.stratum_row_counts[columns]
+        if masked := [(codes[position], masks[name]) for position, name in enumerate(columns) if name in masks]:
+            strata, cost = _select_strata(*masked[0], *masked[-1], row_counts)
+        else:
+            strata, cost = np.arange(len(row_counts), dtype=np.int32), float(stored.row_count)
         if not grouped.issuperset(columns):
             group_count = min(len(strata), math.prod(sizes.get(name, 1) for name in columns))
             cost *= 1 + (len(strata) / max(group_count, 1) - 1) / _STRATA_PER_DOUBLING
@@ -45,4 +59,4 @@ def choose_strata(
         part_count = math.prod(size + 1 for name, size in sizes.items() if name not in columns)
         candidates.append((part_count, cost, columns, strata))
     _, _, columns, strata = min(candidates, key=lambda candidate: candidate[:2])
-    return columns, strata.astype(np.int32)
+    return columns, strata

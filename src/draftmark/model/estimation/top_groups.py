@@ -7,15 +7,16 @@ import numpy as np
 
 from draftmark.model.estimation.answers import concatenate_groups
 from draftmark.model.estimation.axes import MAX_DENSE_VALUE_COUNT
+from draftmark.model.estimation.cell_state import MAX_ROWS, MAX_SUM, MODEL_ROWS, MODEL_SUM
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import solve_distance
-from draftmark.model.estimation.operands import can_be_null, choose_operand, describe_column
+from draftmark.model.estimation.operands import can_be_null, choose_operand
+from draftmark.model.estimation.passes import outline_cells
 from draftmark.model.estimation.sampled_rows import Operand
 from draftmark.model.estimation.scattered_rows import collect_rows, select_base, share_row_budget
-from draftmark.model.estimation.stored_grids import ABSENT, TOTALS
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.sources import prepare_pass
 from draftmark.sql.aggregation import And, ColumnKey, GroupEstimates, Measure, RangeCondition, TopGroups
 from draftmark.sql.execution.precision import convert_to_floats
 from draftmark.sql.planning.predicate_algebra import ALL_ROWS
@@ -23,38 +24,23 @@ from draftmark.storage_types import StorageType
 
 _CANDIDATE_FACTOR, _EXTRA_CANDIDATE_COUNT = 3, 20
 _MIN_PRUNED_FACTOR = 4  # With fewer groups per candidate, a second round costs more than pruning saves.
-_NOISE_LIMIT = 6.0  # In standard deviations, as for the hard limits of a pass.
+_GUESS_SHARE = 0.5  # Of the models' value of the last top group. The first round has the groups whose limits reach it.
 _LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals.
 
 
-def _limit_sums(view: TableView, index: int, columns: tuple[str, ...], name: str) -> np.ndarray:
-    """Return a limit on the sum of any rows of each stratum."""
-    stored, value, limits = view.synopses[index], view.get_shared(describe_column, index, name), []
-    for tier in (grids := stored.get_stored_set(columns).grids).tiers:
-        totals, low, high = grids.get_totals(tier), value.minimum, value.maximum
-        if value.measure >= 0 and tier["extreme_offset"] != ABSENT:
-            low, high = grids.get_part(tier, tier["extreme_offset"], 2 * value.measure + 2)[-2:]
-        limits.append(totals[0] * np.maximum(high, 0))
-        if value.measure >= 0 and len(totals) > 1:
-            offset = tier["grids"][TOTALS]["noise_offset"]
-            noise = 0 if offset == ABSENT else grids.get_part(tier, offset, value.measure + 1)[-1]
-            noise = noise * (totals[0] + (2 * totals[value.removed_moment] if value.removed_moment >= 0 else 0))
-            limit = totals[1 + value.measure] + _NOISE_LIMIT * np.sqrt(noise) - totals[0] * np.minimum(low, 0)
-            limits[-1] = np.fmin(limits[-1], limit.clip(0))
-    return np.concatenate(limits)
-
-
-def _limit_groups(grouping: Grouping, name: str | None) -> np.ndarray:
-    """Return a limit on the sum of the column `name`, or else on a count, in each cell of a group."""
-    view, limits = grouping.view, np.zeros(len(grouping.group_ids))
-    for choice in grouping.get_choices(grouping.conditions):
-        index, columns = choice.synopsis_index, choice.columns
-        totals = view.get_shared(_limit_sums, index, columns, name) if name else None
-        totals = view.synopses[index].stratum_row_counts[columns] if totals is None else totals
-        base, cells = select_base(grouping, choice)[:2] if choice.open_axes else (grouping, None)
-        sums = np.bincount(base.find_groups(choice.group_ids), totals.take(choice.strata), len(base.group_ids))
-        limits += sums if cells is None else sums.take(cells[:: base.time_group_count] // base.time_group_count)
-    return limits * _LIMIT_MARGIN + 1  # Integer bounds round outward.
+def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, np.ndarray]:
+    """Return a limit on the sum of the column `name`, or else on a count, in each cell of a group, and a guess."""
+    conditions = grouping.conditions._replace(remainder=())
+    choices = grouping.get_choices(grouping.conditions)
+    closed = [choice for choice in choices if not choice.open_axes]
+    outlines = outline_cells(prepare_pass(grouping, closed, conditions, name, ()))
+    for choice in (choice for choice in choices if choice.open_axes):
+        base, cells, _ = select_base(grouping, choice)
+        outlines += outline_cells(prepare_pass(base, [choice._replace(open_axes={})], conditions, name, ()))[cells]
+    limits, guesses = outlines[:, MAX_SUM if name else MAX_ROWS], outlines[:, MODEL_SUM if name else MODEL_ROWS]
+    if grouping.time_axis:
+        limits, guesses = (each.reshape(len(grouping.group_ids), -1).max(1, initial=0) for each in (limits, guesses))
+    return limits * _LIMIT_MARGIN + 1, guesses  # Integer bounds round outward.
 
 
 def _is_rankable(grouping: Grouping, top: TopGroups, measure: Measure, operand: Operand) -> bool:
@@ -88,8 +74,11 @@ def estimate_top_groups(evaluation: Evaluation, grouping: Grouping, top: TopGrou
     is_prunable = top.group_count and _MIN_PRUNED_FACTOR * count < len(grouping.group_ids)
     if not (is_prunable and isinstance(operand, str | None) and _is_rankable(grouping, top, measure, operand)):
         return evaluation.estimate_groups(grouping)
-    limits, parts = _limit_groups(grouping, operand), list[GroupEstimates]()
-    is_done = is_new = ~(limits < np.partition(limits, -count)[-count])
+    (limits, guesses), parts = _outline_groups(grouping, operand), list[GroupEstimates]()
+    threshold = _GUESS_SHARE * np.partition(guesses, -top.group_count)[-top.group_count]
+    if not (is_new := ~(limits < threshold) & (threshold > 0)).any():
+        is_new = ~(limits < np.partition(limits, -count)[-count])
+    is_done = is_new
     while is_new.any():
         parts.append(evaluation.estimate_groups(grouping.select_groups(grouping.group_ids[is_new])))
         groups = concatenate_groups(parts)
