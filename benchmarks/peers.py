@@ -29,11 +29,14 @@ from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import create_tables, insert_rows, normalize_truth
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
-from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis, encode_synopsis
+from draftmark.model.estimation.model_set import ModelSet
+from draftmark.model.estimation.store import StoredSynopsis
 
 ENGINES = ("clickhouse", "duckdb", "draftmark")  # ClickHouse is first, since its merges need spare disk space.
 _SCAN_WARMUP_QUERY_COUNT = 20
 _DUCKDB_MEMORY_LIMIT = "22GB"
+_MODEL_FILE_NAME = "settled.model"
 
 
 class Workload:
@@ -117,10 +120,8 @@ def load_engines(
                 create_tables(database, generator)
                 insert_rows(database, generator, range(generator.total_row_count), pool)
         else:
-            for index, file in enumerate(
-                build_models(generator, ModelState(shard_count=shard_count), thread_count).files
-            ):
-                (directory / engine / f"{index:03}.model").write_bytes(file)
+            (synopsis,) = build_models(generator, ModelState(host_count=shard_count), thread_count).synopses
+            (directory / engine / _MODEL_FILE_NAME).write_bytes(encode_synopsis(synopsis, LOSSLESS, 0))
         click.echo(f"{engine}: {time.perf_counter() - start_s:.0f} s, {time.process_time() - start_cpu_s:.0f} s of CPU")
 
 
@@ -143,8 +144,8 @@ def compare_peers(directory: Path, query_count: int, thread_count: int) -> Repor
         standard.measure_engine(
             "duckdb", lambda query: database.sql(query.sql).to_arrow_table(), _SCAN_WARMUP_QUERY_COUNT
         )
-    model_paths = sorted((directory / "draftmark").glob("*.model"))
-    model_set = ModelSet(generator.schema, [open_model(path.read_bytes()) for path in model_paths])
+    synopsis = decode_synopsis((directory / "draftmark" / _MODEL_FILE_NAME).read_bytes())
+    model_set = ModelSet(generator.schema, [StoredSynopsis(synopsis)])
     for workload in (standard, aligned):
         workload.measure_engine(
             "draftmark", lambda query: answer_from_models(generator.schema, model_set, query.sql, CONFIDENCE)[0]

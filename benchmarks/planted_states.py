@@ -13,8 +13,8 @@ from draftmark.model.fitting.coarsening import coarsen_grids
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import merge_synopses, subtract_synopsis
 from draftmark.model.fitting.table import fit_table
-from tests.synopsis.fitting_tables import plan_rows
-from tests.synopsis.model_sets import DEFAULT_SETTINGS, STATE_NAMES, build_model_set
+from tests.model.fitting_tables import plan_rows
+from tests.model.model_sets import DEFAULT_SETTINGS, STATE_NAMES, build_model_set
 
 ALL_STATE_NAMES = (*STATE_NAMES, "altered", "merged", "deleted")
 

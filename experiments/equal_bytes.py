@@ -24,7 +24,7 @@ from experiments.samples import Sample, measure_parquet_row_bytes
 @pass_datasets(allows_several_seeds=False)
 def compare_summaries(dataset: DatasetSpec, query_count: int, shard_count: int, thread_count: int) -> Report:
     generator = dataset.create_generator()
-    schema, state = generator.schema, ModelState(shard_count=shard_count)
+    schema, state = generator.schema, ModelState(host_count=shard_count)
     # The per-pair models cannot answer a drill-down that involves both group columns.
     queries = [
         query
@@ -40,7 +40,7 @@ def compare_summaries(dataset: DatasetSpec, query_count: int, shard_count: int, 
         sizes.append({"method": name, "bytes": int(size_bytes), "percent_of_raw": 100 * size_bytes / raw_bytes})
 
     models = build_models(generator, state, thread_count)
-    model_set, budget_bytes = models.open_model_set(), sum(map(len, models.files))
+    model_set, budget_bytes = models.open_model_set(), models.file_bytes
     answers = [answer_from_models(schema, model_set, query.sql, CONFIDENCE)[0] for query in queries]
     add_method("models", budget_bytes, answers)
     parquet_row_bytes = measure_parquet_row_bytes(generator)

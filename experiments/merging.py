@@ -13,9 +13,9 @@ from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.cli.bench_options import Report, add_query_options, output_report, pass_datasets
-from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from experiments.shard_models import answer_on_shard, merge_shard_answers, train_shard_models
+from experiments.shard_models import answer_on_shard, merge_shard_answers, open_shard_model, train_shard_models
 
 _EXPONENTS = {"per shard, variances summed": 2, "per shard, widths summed": 1}
 
@@ -46,11 +46,11 @@ def compare_merging(
     schema = generator.schema
     queries = [query for mix in mixes for query in generate_queries(generator, mix, query_count, dataset.seed)]
     truths = list(load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY))
-    models = build_models(generator, ModelState(shard_count=shard_count), thread_count)
+    models = build_models(generator, ModelState(host_count=shard_count), thread_count)
     model_set = models.open_model_set()
     answers = {"draftmark": [answer_from_models(schema, model_set, query.sql, CONFIDENCE)[0] for query in queries]}
     shard_files = train_shard_models(generator, shard_count, thread_count)
-    model_sets = [ModelSet(schema, [open_model(file)]) for file in shard_files]
+    model_sets = [open_shard_model(schema, file) for file in shard_files]
 
     async def answer_from_shards() -> None:
         with ThreadPoolExecutor(min(thread_count, 4)) as pool:
@@ -65,7 +65,7 @@ def compare_merging(
         "by size band": compare_methods(results, ["size_band"]),
         "by class": compare_methods(results, ["query_class"]),
         "by class, 10,000+ rows": compare_methods(results, ["query_class"], 10_000),
-        "merged_model_bytes": sum(map(len, models.files)),
+        "merged_model_bytes": models.file_bytes,
         "shard_model_bytes": sum(map(len, shard_files)),
     }
 

@@ -22,11 +22,10 @@ from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
-from draftmark.model.model_set import ModelSet, open_model
 from draftmark.rpc import Method, RpcClient, RpcServer, format_address
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from experiments.shard_models import answer_on_shard, merge_shard_answers, train_shard_models
+from experiments.shard_models import answer_on_shard, merge_shard_answers, open_shard_model, train_shard_models
 
 _HOST = "127.0.0.1"
 _CALL_TIMEOUT_S = 300.0
@@ -41,7 +40,7 @@ _INTEGRATE = Method("experiment.integrate", Aggregation, ShardAnswer)
 
 
 def serve_shard(schema: TableSchema, model_file: bytes, secret: str, port_pipe: Connection) -> None:
-    model_set = ModelSet(schema, [open_model(model_file)])
+    model_set = open_shard_model(schema, model_file)
 
     async def integrate_model(aggregation: Aggregation) -> ShardAnswer:
         table, sink = answer_on_shard(model_set, aggregation), pa.BufferOutputStream()
@@ -111,7 +110,7 @@ def compare_scatter(dataset: DatasetSpec, query_count: int, shard_count: int, th
     schema = generator.schema
     queries = generate_queries(generator, "basic", query_count, dataset.seed)
     truths = list(load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY))
-    model_set = build_models(generator, ModelState(shard_count=shard_count), thread_count).open_model_set()
+    model_set = build_models(generator, ModelState(host_count=shard_count), thread_count).open_model_set()
     context, secret = multiprocessing.get_context("forkserver"), secrets.token_hex()
     context.set_forkserver_preload(["experiments.shard_models"])
     processes, addresses = [], []

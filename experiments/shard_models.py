@@ -2,27 +2,38 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 
 from benchmarks.comparison import CONFIDENCE
 from draftmark.bench.generator import RowGenerator
-from draftmark.bench.placement import ShardedRows
-from draftmark.model.model_set import ModelSet
-from draftmark.model.training.window_training import train_window
+from draftmark.bench.offline_models import DEFAULT_SETTINGS
+from draftmark.model.coding.synopsis_format import decode_synopsis, encode_synopsis
+from draftmark.model.estimation.model_set import ModelSet
+from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.fitting.policy import get_file_precision
+from draftmark.model.fitting.table import fit_table
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure
+from experiments.placement import ShardedRows
 
 
 def train_shard_models(generator: RowGenerator, shard_count: int, thread_count: int) -> list[bytes]:
     schema = generator.schema
 
     def train_model(shard_id: int) -> bytes:
-        return train_window(schema, [list(shards.read_shard(shard_id))])
+        synopsis = fit_table(schema, [partial(shards.read_shard, shard_id)], shards.row_counts[shard_id], shard_id)
+        return encode_synopsis(synopsis, get_file_precision(DEFAULT_SETTINGS), shard_id)
 
     with ThreadPoolExecutor(thread_count) as pool:
         shards = ShardedRows(generator, range(generator.total_row_count), shard_count, pool)
         return list(pool.map(train_model, shards.shard_ids))
+
+
+def open_shard_model(schema: TableSchema, file: bytes) -> ModelSet:
+    return ModelSet(schema, [StoredSynopsis(decode_synopsis(file))])
 
 
 def _split_measure(measure: Measure) -> list[Measure]:

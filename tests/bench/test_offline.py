@@ -1,5 +1,6 @@
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from typing import get_args
 
 import duckdb
 import pyarrow as pa
@@ -8,12 +9,12 @@ import pytest
 from draftmark.bench import truth
 from draftmark.bench.accuracy import score_models
 from draftmark.bench.datasets import create_generator
-from draftmark.bench.offline_models import ModelState, build_models
+from draftmark.bench.offline_models import ModelState, StateName, build_models
 from draftmark.bench.own_queries import read_own_statements
-from draftmark.bench.placement import ShardedRows
 from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.verify import count_inexact_cells
+from experiments.placement import ShardedRows
 
 
 def test_basic_mix_has_the_stated_shares_and_no_repeats():
@@ -89,14 +90,7 @@ def test_shards_partition_the_rows_evenly(placement):
 
 
 @pytest.mark.parametrize(
-    "state",
-    [
-        ModelState("settled", 3),
-        ModelState("streaming", 3, window_count=2, tick_count=2),
-        ModelState("throughput", 3, tick_count=2),
-        ModelState("deltas", 3, tick_count=7),
-        ModelState("scheduled", 1),
-    ],
+    "state", [*(ModelState(name, 3) for name in get_args(StateName)), ModelState("streaming", 500)]
 )
 def test_offline_models_cover_every_row_and_answer_every_class(state):
     generator = create_generator("payments", 4, 60_000)

@@ -1,4 +1,5 @@
 import json
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -8,10 +9,11 @@ import pyarrow as pa
 import pytest
 from click.testing import CliRunner
 
+from draftmark.bench import suite
 from draftmark.bench.accuracy import CONFIDENCES, AccuracyResult
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.generator import DataProfile
-from draftmark.bench.offline_models import build_estimator
+from draftmark.bench.offline_models import OfflineModels
 from draftmark.bench.repeating_generator import StoredRowsGenerator
 from draftmark.bench.suite_cluster import count_visible_rows
 from draftmark.bench.suite_report import Run, build_report, summarize_runs
@@ -33,25 +35,26 @@ def run_suite(*arguments):
     return report
 
 
-def build_faulty_estimator(generator, inputs, pool):
+def open_faulty_model_set(models, open_model_set=OfflineModels.open_model_set):
     """Fail on attack_prices, and remove the width of every interval on attack_dependence."""
-    if "prices" in generator.schema.name:
+    if "prices" in models.schema.name:
         raise RuntimeError("training failed")
-    estimator, model_bytes = build_estimator(generator, inputs, pool)
+    model_set = open_model_set(models)
 
     def estimate_groups(aggregation, confidence):
-        estimates = estimator.estimate_groups(aggregation, confidence)
+        estimates = model_set.estimate_groups(aggregation, confidence)
         measures = tuple(replace(item, low=item.estimate, high=item.estimate) for item in estimates.measures)
-        return replace(estimates, measures=measures) if "dependence" in generator.schema.name else estimates
+        return replace(estimates, measures=measures) if "dependence" in models.schema.name else estimates
 
-    return SimpleNamespace(estimate_groups=estimate_groups), model_bytes
+    return SimpleNamespace(estimate_groups=estimate_groups)
 
 
-def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tmp_path):
+def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tmp_path, monkeypatch):
+    monkeypatch.setattr(OfflineModels, "open_model_set", open_faulty_model_set)
+    monkeypatch.setattr(suite, "ProcessPoolExecutor", lambda *_, **__: ThreadPoolExecutor(1))
     tables = ["--table", "attack_dependence", "--table", "attack_pr*", "--table", "attack_sentinels"]
     classes = ["--class", "parity", "--class", "code", "--class", "valid_pulses"]
-    builder = ["--builder", "tests.bench.test_suite:build_faulty_estimator"]
-    report = run_suite(*OFFLINE_OPTIONS, *tables, *classes, *builder, "--truth-cache", tmp_path)
+    report = run_suite(*OFFLINE_OPTIONS, *tables, *classes, "--truth-cache", tmp_path)
     assert not report["is_verified"]
     assert {row["table"]: row["holds"] for row in report["coverage"]} == {
         "attack_dependence": False,

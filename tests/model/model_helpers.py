@@ -1,11 +1,9 @@
-"""Builds models of in-memory rows and compares their intervals with exact scans."""
+"""Generates rows, and compares the intervals of their models with exact scans."""
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
-from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.sizing import compute_budget_bytes
 from draftmark.model.training.window_training import train_window
 from draftmark.scan.aggregate import merge_partials, scan_rows
@@ -14,7 +12,6 @@ from draftmark.schema import Column, TableSchema
 HOUR_US = 3_600_000_000
 START_US = 499_700 * HOUR_US
 LAST_DAY_US = 253_402_214_400_000_000  # 9999-12-31
-STATE_NAMES = ("settled", "streaming", "deltas")
 COLUMN_TYPES = {
     "ts": ColumnType.TIMESTAMP,
     "lane": ColumnType.TEXT,
@@ -55,6 +52,10 @@ def generate_rows(seed, row_count, first_hour=0, hour_count=48):
     return pa.table(columns, names=list(COLUMN_TYPES)).cast(SCHEMA.to_arrow())
 
 
+def convert_times(times_us):
+    return pa.array(times_us, pa.timestamp("us"))
+
+
 def draw_zipf(random, value_count, size, exponent=1.0):
     weights = np.arange(1.0, value_count + 1) ** -exponent
     return random.choice(value_count, size, p=weights / weights.sum())
@@ -81,28 +82,6 @@ def split_rows(rows, shard_count):
 def train_file(schema, rows, shard_count=3, is_settled=True):
     hosts = [[shard] for shard in split_rows(rows, shard_count)]
     return train_window(schema, hosts, compute_budget_bytes(schema, len(rows), is_settled))
-
-
-def train_model(schema, rows, shard_count=3):
-    return open_model(train_file(schema, rows, shard_count))
-
-
-def sample_model(schema, rows, sample_rate, seed=0):
-    shards = split_rows(rows, 2)
-    deltas = [build_delta(schema, [shard], sample_rate, 2 * seed + index) for index, shard in enumerate(shards)]
-    return open_model(merge_deltas(schema, deltas))
-
-
-def build_model_set(schema, rows, state):
-    """Return the models of `rows` in one of STATE_NAMES: one window, two windows and two deltas, or three deltas."""
-    windows, deltas = {
-        "settled": ([(0, 10)], []),
-        "streaming": ([(0, 5), (5, 8)], [(8, 9), (9, 10)]),
-        "deltas": ([], [(0, 4), (4, 7), (7, 10)]),
-    }[state]
-    parts = {(first, last): rows[len(rows) * first // 10 : len(rows) * last // 10] for first, last in windows + deltas}
-    models = [open_model(train_file(schema, parts[tenths], 2, state == "settled")) for tenths in windows]
-    return ModelSet(schema, models + [sample_model(schema, parts[tenths], 0.05, tenths[0]) for tenths in deltas])
 
 
 def list_groups(estimates):

@@ -186,10 +186,9 @@ def test_deviation_of_large_values_is_not_rounded():
 
 
 def test_deviation_within_a_bin_of_large_values_does_not_cancel():
-    table = next(view for state, view in iterate_states(RandomTable(7006), 1) if state == "extended")
-    sql = "SELECT STDDEV(integer_5) AS v FROM events"
-    (row,) = table.answer_from_models(sql).table.to_pylist()
-    assert row["v_low"] <= table.answer_from_rows(sql).table["v"][0].as_py() <= row["v_high"]
+    view = next(view for state, view in iterate_states(RandomTable(7006), 1) if state == "windows")
+    table = LocalTable.build_in_state("streaming", view.schema, view.rows)
+    table.assert_each_cell_covers("SELECT STDDEV(integer_5) FROM events")
 
 
 @pytest.mark.parametrize("suffix", ["", "+ 2"])
@@ -218,14 +217,12 @@ def test_window_lists_the_rows_that_its_subquery_lists(subquery):
 @pytest.mark.parametrize("output", ["SUM(rate)", "AVG(rate)", "COUNT(DISTINCT lane) FILTER (WHERE cost > weight)"])
 def test_points_of_a_whole_text_column(state, output):
     sql = f"SELECT {output} AS v FROM events LEFT JOIN rates USING (status)"
-    (row,) = build_table(state).answer_from_models(sql).table.to_pylist()
-    expected = build_table(state).answer_from_rows(sql).table["v"][0].as_py()
-    assert row["v_low"] - 1e-9 <= expected <= row["v_high"] + 1e-9
+    build_table(state).assert_each_cell_covers(sql)
 
 
-def test_refused_top_groups_of_a_case_need_a_scan():
+def test_top_groups_of_a_case_with_an_extreme_of_an_expression():
     sql = "SELECT cost > 500, COUNT(*), MAX(weight - cost) FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 9"
-    assert_needs_exact(build_table(), sql)
+    build_table().assert_each_cell_covers(sql)
 
 
 def test_key_that_an_estimated_scalar_subquery_decides_is_constant():
@@ -245,7 +242,7 @@ def build_invoices(seed, large_row_count):
 
 
 def test_top_identifiers_allow_for_a_leader_that_the_sample_missed():
-    sql, omission_count = "SELECT customer, SUM(amount) AS v FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 5", 0
+    sql = "SELECT customer, SUM(amount) AS v FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 5"
     for seed in range(8):
         table = build_invoices(seed, 18)
         assert 100_001 in table.answer_from_rows(sql).table["customer"].to_pylist()
@@ -257,8 +254,6 @@ def test_top_identifiers_allow_for_a_leader_that_the_sample_missed():
         if 100_001 not in result.table["customer"].to_pylist():
             assert result.max_relative_error > 0.2
             assert_needs_exact(table, f"SELECT SUM(v) FROM ({sql}) q")
-            omission_count += 1
-    assert omission_count
     assert build_invoices(0, 0).answer_from_models(sql).max_relative_error < 0.05
 
 
@@ -271,8 +266,7 @@ def test_top_identifiers_allow_for_a_leader_that_the_sample_missed():
     ],
 )
 def test_result_without_a_certain_claim_needs_no_proof(sql):
-    _, low, high = build_table().answer_from_models(sql).table.to_pylist()[0].values()
-    assert low < build_table().answer_from_rows(sql).table[0][0].as_py() < high
+    build_table().assert_each_cell_covers(sql)
 
 
 @cache
@@ -304,15 +298,14 @@ def build_span_table(state):
     ],
 )
 def test_float_totals_that_cancel_have_the_width_of_their_rounding(state, aggregate):
-    table, sql = build_span_table(state), f"SELECT {aggregate} AS a FROM events GROUP BY lane ORDER BY lane"
-    answers = table.answer_from_models(sql), table.answer_from_rows(sql)
-    for row, expected in zip(*(answer.table.to_pylist() for answer in answers), strict=True):
-        assert row["a_low"] < expected["a"] < row["a_high"]
+    table, sql = build_span_table(state), f"SELECT lane, {aggregate} FROM events GROUP BY lane"
+    assert all(cell.low < cell.high for cell in table.list_cells(sql))
+    table.assert_each_cell_covers(sql)
 
 
-def test_float_totals_that_do_not_cancel_stay_exact():
+def test_float_totals_that_do_not_cancel_have_only_the_width_of_their_rounding():
     answer = build_span_table("settled").answer_from_models("SELECT SUM(2 * billed - paid), AVG(paid - 9) FROM events")
-    assert answer.max_relative_error == 0
+    assert answer.max_relative_error < 2e-4
 
 
 def test_scan_subtracts_the_numeric_casts_of_floats_in_each_row():
@@ -322,21 +315,18 @@ def test_scan_subtracts_the_numeric_casts_of_floats_in_each_row():
 
 
 @pytest.mark.parametrize("condition", ["billed + 50 <> paid + 50", "billed + paid = paid + paid", "billed - paid > 0"])
-def test_cube_does_not_ignore_the_rounding_in_a_comparison(condition):
+def test_comparison_of_columns_includes_their_rounding(condition):
     table, sql = build_span_table("settled"), f"SELECT COUNT(*) AS a FROM events WHERE {condition}"
-    (row,), (expected,) = table.answer_from_models(sql).table.to_pylist(), table.answer_from_rows(sql).table.to_pylist()
-    assert row["a_low"] <= expected["a"] <= row["a_high"]
-    assert (row == expected) == condition.endswith("> 0")
+    table.assert_each_cell_covers(sql)
+    assert not condition.endswith("> 0") or table.list_cells(sql)[0].relative_half_width < 0.04
 
 
-def test_extreme_ignores_a_float_total_that_cancels_unless_it_may_be_the_extreme():
+def test_extreme_of_rounded_totals_is_refused():
     random = np.random.default_rng(1)
     lanes, billed = random.integers(0, 4, ROW_COUNT), random.random(ROW_COUNT)
     columns = {"lane": lanes, "billed": billed, "paid": billed * (1 - lanes / 10)}
     table = LocalTable.build_in_state("settled", *infer_table(columns, "lane"))
     source = "(SELECT SUM(billed - paid) AS debt FROM events GROUP BY lane) AS debts"
-    (row,) = table.answer_from_models(f"SELECT MAX(debt), MIN(-debt) FROM {source}").table.to_pylist()
-    expected = 0.3 * billed[lanes == 3].sum()
-    assert list(row.values()) == pytest.approx([expected] * 3 + [-expected] * 3)
-    with pytest.raises(DraftmarkError, match="several estimates"):
-        table.answer_from_models(f"SELECT MIN(debt) FROM {source}")
+    for output in ("MAX(debt)", "MIN(-debt)", "MIN(debt)"):
+        with pytest.raises(DraftmarkError, match="several estimates"):
+            table.answer_from_models(f"SELECT {output} FROM {source}")

@@ -6,17 +6,15 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.model.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TextCondition, TimeFieldKey
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, list_misses, train_model
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table
 
 ROW_COUNT = 1_500_000
 
 
 def train_table(columns, host_count):
-    schema, rows = infer_table(columns, "lane", "carrier")
-    return ModelSet(schema, [train_model(schema, rows, host_count)]), rows
+    return LocalTable.train(*infer_table(columns, "lane", "carrier"), host_count)
 
 
 @cache
@@ -43,27 +41,25 @@ def build_charter_table(host_count):
 )
 def test_rare_lanes_that_hold_all_passing_rows_are_covered(predicate, host_count):
     aggregation = Aggregation(predicate, (ColumnKey("lane"),), (Measure("count", None), Measure("sum", "weight")))
-    misses, cell_count = list_misses(*build_charter_table(host_count), aggregation)
-    assert cell_count == 60 and len(misses) <= 0.05 * cell_count
+    assert build_charter_table(host_count).list_misses(aggregation)[1] == 60
+    build_charter_table(host_count).assert_miss_share(aggregation)
 
 
 @pytest.mark.parametrize("host_count", [1, 36])
 def test_rare_lanes_with_only_nulls_are_covered_among_lanes_with_few(host_count):
-    model_set, rows = build_charter_table(host_count)
     sql = "SELECT lane, COUNT(*) FROM events WHERE volume IS NULL GROUP BY 1"
-    misses, _ = list_misses(
-        model_set, rows, LocalTable(model_set.schema, rows, model_set).plan_query(sql).aggregations[0]
+    build_charter_table(host_count).assert_each_cell_covers(
+        sql, is_selected=lambda key: int(key[0]) in range(1500, 6000, 150)
     )
-    assert not [lane for (lane,), *_ in misses if int(lane) in range(1500, 6000, 150)]
 
 
 def assert_temperature_covered(random, lanes, columns, predicate):
-    # The trees spend their first splits on these dependent columns.
     others = {f"other_{index}": random.normal(size=3000)[lanes] + random.random(ROW_COUNT) for index in range(12)}
     table = train_table({"lane": encode_text(lanes)} | columns | others, 1)
     measures = tuple(Measure(function, "temperature") for function in ("avg", "sum", "count"))
-    misses, cell_count = list_misses(*table, Aggregation(predicate, (ColumnKey("carrier"),), measures))
-    assert cell_count > 150 and len(misses) <= 0.05 * cell_count
+    aggregation = Aggregation(predicate, (ColumnKey("carrier"),), measures)
+    assert table.list_misses(aggregation)[1] > 150
+    table.assert_miss_share(aggregation)
 
 
 def test_values_that_are_clustered_within_a_cut_bin_are_covered():
@@ -80,7 +76,7 @@ def test_values_that_are_clustered_within_a_cut_bin_are_covered():
     assert_temperature_covered(random, lanes, columns, RangeCondition("depot", ((None, 37),)))
 
 
-def test_cells_with_far_fewer_values_than_their_mixture_are_covered():
+def test_cells_with_far_fewer_values_than_their_marginals_are_covered():
     random = np.random.default_rng(3)
     lanes, carriers, statuses = (random.integers(0, count, ROW_COUNT) for count in (3000, 60, 2))
     has_value = random.random(ROW_COUNT) < np.where((carriers + statuses) % 2, 0.1, 0.002)
@@ -101,8 +97,9 @@ def test_rare_number_that_holds_the_excess_of_its_bin_is_covered():
     table = train_table(columns | {"ts": times}, 1)
     for ranges in (((None, 333), (334, None)), ((None, 333),), ((None, 334),), ((333, None),), ((334, None),)):
         keys, measures = (TimeFieldKey("ts", "hour"),), (Measure("sum", "cost"),)
-        misses, cell_count = list_misses(*table, Aggregation(RangeCondition("depot", ranges), keys, measures))
-        assert cell_count == 24 and len(misses) <= 2, ranges
+        aggregation = Aggregation(RangeCondition("depot", ranges), keys, measures)
+        assert table.list_misses(aggregation)[1] == 24
+        table.assert_miss_count(aggregation, max_count=2)
 
 
 @cache
@@ -125,12 +122,10 @@ def build_seasonal_table():
 
 @pytest.mark.parametrize("key", ["carrier", "date_trunc('hour', ts)", "date_trunc('hour', delivered)"])
 def test_groups_that_hold_the_rows_of_one_identifier_are_covered(key):
-    model_set, rows = build_seasonal_table()
-    table, misses = LocalTable(model_set.schema, rows, model_set), []
-    for lane in range(59, 400, 10):
-        sql = f"SELECT {key}, COUNT(*) FROM events WHERE customer_id = {lane * 7 % 3000} GROUP BY 1"
-        misses += list_misses(model_set, rows, table.plan_query(sql).aggregations[0])[0]
-    assert len(misses) <= 1
+    sql = "SELECT {}, COUNT(*) FROM events WHERE customer_id = {} GROUP BY 1"
+    build_seasonal_table().assert_miss_count(
+        *(sql.format(key, lane * 7 % 3000) for lane in range(59, 400, 10)), max_count=1
+    )
 
 
 @pytest.mark.parametrize("host_count", [1, 36])
@@ -144,5 +139,6 @@ def test_sums_of_a_mostly_null_measure_cover_the_rounding_of_reports(host_count)
     }
     measures = Measure("sum", "fee"), Measure("avg", "fee")
     aggregation = Aggregation(RangeCondition("pieces", ((None, 5),)), (ColumnKey("carrier"),), measures)
-    misses, cell_count = list_misses(*train_table(columns, host_count), aggregation)
-    assert cell_count == 80 and len(misses) <= 0.05 * cell_count
+    table = train_table(columns, host_count)
+    assert table.list_misses(aggregation)[1] == 80
+    table.assert_miss_share(aggregation)

@@ -1,4 +1,4 @@
-"""Model sets share the codes of their models, with the same answers and in bounded memory."""
+"""Model sets may share models, with the same answers, and release them."""
 
 import gc
 import weakref
@@ -6,17 +6,10 @@ import weakref
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TopGroups
-from tests.model.model_helpers import (
-    SCHEMA,
-    assert_groups_close,
-    compute_truth,
-    generate_rows,
-    list_groups,
-    sample_model,
-    train_model,
-)
+from tests.model.model_helpers import SCHEMA, assert_groups_close, compute_truth, generate_rows, list_groups
+from tests.model.model_sets import sample_model, train_model
 
 LANE, DEPOT = ColumnKey("lane"), ColumnKey("depot")
 MEASURES = (Measure("count"), Measure("sum", "weight"))
@@ -62,24 +55,6 @@ def test_pooled_samples_do_not_depend_on_earlier_model_sets():
             for each in ([models[tick] for tick in ticks], list(map(open_delta, ticks)))
         )
         assert_groups_close(reused, fresh)
-
-
-def test_a_model_keeps_its_codes_in_the_next_model_set():
-    models = [sample_model(SCHEMA, generate_tick_rows(tick), 1.0) for tick in range(4)]
-    ModelSet(SCHEMA, models[:3])
-    code_map = models[1].code_maps["lane"]
-    ModelSet(SCHEMA, models[1:])
-    assert models[1].code_maps["lane"] is code_map
-    assert models[3].code_maps["lane"].dictionary is code_map.dictionary
-
-
-def test_dictionary_drops_the_values_of_deleted_models():
-    models = []
-    for tick in range(30):
-        models = [*models[-1:], sample_model(SCHEMA, generate_tick_rows(tick), 1.0)]
-        ModelSet(SCHEMA, models)
-        live_count = sum(len(model.keys.dictionaries[0]) for model in models)
-        assert len(models[-1].code_maps["lane"].dictionary.values) <= 3 * live_count
 
 
 def test_deleted_models_are_freed_without_the_cycle_collector():

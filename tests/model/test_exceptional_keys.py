@@ -9,15 +9,16 @@ from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.truth import compute_truths
 from draftmark.bench.written_query import parse_query
 from tests.model.awkward_tables import convert_hours, format_hours
-from tests.model.joined_tables import JoinedTable
+from tests.model.event_tables import build_events
 from tests.model.model_helpers import encode_text
+from tests.model.redraws import FIRST_DRAW, MISS_RATE, assert_mean_at_most
 
 ROW_COUNT = 1_000_000
 
 
 def create_table(random, lanes, **columns):
     times = convert_hours(np.sort(random.uniform(0, 240, ROW_COUNT)))
-    return JoinedTable("settled", {"ts": times, "lane": lanes} | columns, ["lane"])
+    return build_events("settled", {"ts": times, "lane": lanes} | columns, ["lane"])
 
 
 def test_count_of_rare_nulls_under_a_second_filter():
@@ -55,20 +56,24 @@ def test_measure_that_is_constant_in_each_key_under_a_rare_filter():
     table.assert_coverage("SELECT AVG(distance), lane FROM events WHERE revenue < 0 AND lane < 30 GROUP BY 2")
 
 
-def measure_coverage(generator, host_count, statements):
-    model_set = build_models(generator, ModelState("settled", host_count), 1).open_model_set()
+def assert_coverage(generator, host_count, statements):
     name = generator.schema.name
     queries = [parse_query("case", name, sql.replace("events", name)) for sql in statements]
-    cells = score_models(generator.schema, model_set, queries, compute_truths(generator, queries, 1)).cells
-    return cells["is_covered"].to_numpy().mean()
+    truths = list(compute_truths(generator, queries, 1))
+
+    def measure_draw(draw):
+        model_set = build_models(generator, ModelState("settled", host_count, FIRST_DRAW + draw), 1).open_model_set()
+        return 1 - score_models(generator.schema, model_set, queries, truths).cells["is_covered"].to_numpy().mean()
+
+    assert_mean_at_most(MISS_RATE, measure_draw)
 
 
 def test_hours_of_one_key_around_its_incident():
     sql = """SELECT date_trunc('hour', event_time), AVG(delay_minutes) FROM events
         WHERE carrier = 'C03' AND event_time >= '2026-12-10' AND event_time < '2026-12-11' GROUP BY 1"""
-    assert measure_coverage(create_generator("shipments_4", 4177, 2_500_000, "key"), 1, [sql]) >= 0.95
+    assert_coverage(create_generator("shipments_4", 4177, 2_500_000, "key"), 1, [sql])
 
 
 def test_daily_cycle_within_the_finest_time_bins():
     statements = [f"SELECT AVG(delay) AS mean FROM events WHERE {format_hours(240 * index, 84)}" for index in range(30)]
-    assert measure_coverage(create_generator("attack_year", 1, ROW_COUNT, "key"), 64, statements) >= 0.95
+    assert_coverage(create_generator("attack_year", 1, ROW_COUNT, "key"), 64, statements)

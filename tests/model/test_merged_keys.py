@@ -5,11 +5,9 @@ from functools import cache
 import numpy as np
 import pytest
 
-from draftmark.model.training import assembly, variation
 from tests.model.awkward_tables import format_hours, format_query
 from tests.model.error_scenarios import ROW_COUNT, ScenarioTable, add_distracting_columns
-from tests.model.model_helpers import encode_text, list_misses
-from tests.model.test_unmeasured_structure import assert_covered, train_table
+from tests.model.model_helpers import encode_text
 
 HOUR = "date_trunc('hour', ts)"
 
@@ -22,7 +20,7 @@ def build_table():
     table.other_columns = {"city": encode_text(cities), "fee": np.where(cities == 270, 20, 1) * table.y}
     table.values += 110 * (table.y < 0.002) * (table.hours // 1 % 4 == 3)
     table.x, table.budget_bytes = table.x.round(), 4_000_000
-    return train_table(table)
+    return table.train()
 
 
 def test_excluded_rare_key_keeps_the_hourly_means_of_the_table():
@@ -33,22 +31,17 @@ def test_excluded_rare_key_keeps_the_hourly_means_of_the_table():
 
 @pytest.mark.parametrize("condition", ["city <> '270'", "city <> '270' AND x = 1"])
 def test_all_keys_but_one_are_covered_by_hour(condition):
-    table, sql = build_table(), format_query("value", condition, key=HOUR)
-    misses, cell_count = list_misses(table.model_set, table.rows, table.plan_query(sql).aggregations[0])
-    assert len(misses) <= 0.05 * cell_count
+    build_table().assert_miss_share(format_query("value", condition, key=HOUR))
 
 
-def test_list_of_keys_is_covered_if_their_sample_shows_no_incident(monkeypatch):
-    def measure_time_variances(*arguments):
-        is_table = len(arguments[-2]) == 2
-        return tuple(variances * is_table for variances in variation.measure_time_variances(*arguments))
-
-    monkeypatch.setattr(assembly, "measure_time_variances", measure_time_variances)
+def test_list_of_keys_is_covered_during_a_slight_incident():
     table = ScenarioTable(np.random.default_rng(1))
     table.other_columns["city"], table.budget_bytes = encode_text(table.random.integers(0, 270, ROW_COUNT)), 4_000_000
     table.values += 0.04 * (table.hours // 1 % 4 == 3)
     codes = ", ".join(f"'{code}'" for code in range(45))
-    assert_covered(table, [format_query("value", f"city IN ({codes})", format_hours(h, 1)) for h in range(3, 24, 4)])
+    table.train().assert_miss_share(
+        *(format_query("value", f"city IN ({codes})", format_hours(h, 1)) for h in range(3, 24, 4))
+    )
 
 
 def test_single_keys_are_covered_after_the_price_change_of_a_class():
@@ -58,5 +51,5 @@ def test_single_keys_are_covered_after_the_price_change_of_a_class():
     table.values *= np.where((table.x <= 0.37) & (table.hours >= 16), 0.8, 1)
     add_distracting_columns(table)
     conditions = "x > 0.37", format_hours(16, 8)
-    assert_covered(table, [format_query("value", *conditions, key="account")])
-    assert_covered(table, [format_query("value", *conditions, f"account = {key}") for key in range(20)])
+    table.train().assert_miss_share(format_query("value", *conditions, key="account"))
+    table.train().assert_miss_share(*(format_query("value", *conditions, f"account = {key}") for key in range(20)))

@@ -1,11 +1,10 @@
-"""Mostly NULL columns on many hosts, each of which has at most a few values in a component."""
+"""Mostly NULL columns on many hosts."""
 
 import numpy as np
 import pyarrow as pa
 
-from draftmark.model.model_set import ModelSet
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import compute_truth, draw_zipf, encode_text, infer_table, list_groups, train_model
+from tests.model.model_helpers import draw_zipf, encode_text, infer_table
 
 ROW_COUNT, HOST_COUNT = 400_000, 64
 
@@ -19,13 +18,12 @@ def test_mostly_null_column_stays_independent_of_the_others():
         "profit": random.standard_t(1.5, ROW_COUNT),
         "refund": pa.array(random.lognormal(3, 2, ROW_COUNT), mask=random.random(ROW_COUNT) > 0.005),
     }
-    schema, rows = infer_table(columns, "account", "channel")
-    table = LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, HOST_COUNT)]))
-    for condition in ("profit > 0.25", "profit BETWEEN -0.5 AND 0.3", "claim < 0.5", "claim > 2"):
-        for refunds in ("refund < 8", "refund > 30"):
-            sql = f"SELECT channel, COUNT(*) FROM events WHERE {refunds} AND {condition} GROUP BY 1"
-            (aggregation,) = table.plan_query(sql).aggregations
-            groups = list_groups(table.estimate_groups(aggregation, 0.95))
-            for key, (count,) in compute_truth(schema, rows, aggregation).items():
-                ((estimate, low, high),) = groups[key]
-                assert low <= count <= high and abs(estimate - count) < 4 * np.sqrt(count), (sql, key)
+    table = LocalTable.train(*infer_table(columns, "account", "channel"), HOST_COUNT)
+    statements = [
+        f"SELECT channel, COUNT(*) FROM events WHERE {refunds} AND {condition} GROUP BY 1"
+        for condition in ("profit > 0.25", "profit BETWEEN -0.5 AND 0.3", "claim < 0.5", "claim > 2")
+        for refunds in ("refund < 8", "refund > 30")
+    ]
+    table.assert_each_cell_covers(*statements)
+    for cell in table.list_cells(*statements):
+        assert abs(cell.estimate - cell.expected) < 4 * np.sqrt(cell.expected), cell

@@ -26,13 +26,13 @@ from tests.model.model_helpers import (
     HOUR_US,
     LAST_DAY_US,
     START_US,
-    build_model_set,
     compute_truth,
     draw_zipf,
     encode_text,
     infer_table,
     list_groups,
 )
+from tests.model.model_sets import build_model_set
 
 DAY_US = 24 * HOUR_US
 EXTREME_TIMES = [0, -62_135_596_800_000_000, LAST_DAY_US, LAST_DAY_US + DAY_US - 1]

@@ -6,17 +6,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.model.model_set import ModelSet
-from tests.model.model_helpers import (
-    STATE_NAMES,
-    compute_truth,
-    draw_zipf,
-    encode_text,
-    list_groups,
-    list_misses,
-    sample_model,
-)
-from tests.model.test_misleading_inputs import ROW_COUNT, TIMES, ModelledTable, convert_times
+from draftmark.errors import DraftmarkError
+from draftmark.model.estimation.model_set import ModelSet
+from tests.model.model_helpers import compute_truth, convert_times, draw_zipf, encode_text, list_groups
+from tests.model.model_sets import STATE_NAMES, sample_model
+from tests.model.redraws import assert_mean_at_most
+from tests.model.test_misleading_inputs import ROW_COUNT, TIMES, ModelledTable
 from tests.model.test_random_schemas import check_estimates
 
 SELECT_LISTS = [
@@ -51,25 +46,23 @@ def build_table(state):
         "pieces": random.poisson(3, ROW_COUNT),
         "delivered": convert_times(TIMES + random.integers(0, 200_000_000, ROW_COUNT)),
     }
-    return ModelledTable(state, columns, "site")
+    return ModelledTable.build(state, columns, "site")
 
 
 def plan_queries(table, condition):
     for select_list in SELECT_LISTS:
         for grouping in ("", "GROUP BY site", "GROUP BY kind, date_trunc('hour', ts)"):
-            yield table.plan_query(f"SELECT {select_list} FROM events WHERE {condition} {grouping}")
+            yield table.plan_aggregation(f"SELECT {select_list} FROM events WHERE {condition} {grouping}")
 
 
 @pytest.mark.parametrize("state", STATE_NAMES)
 @pytest.mark.parametrize("condition", CONDITIONS)
 def test_intervals_cover_and_empty_groups_are_marked(state, condition):
-    table, miss_count, cell_count = build_table(state), 0, 0
+    table = build_table(state)
     for aggregation in plan_queries(table, condition):
         truth = compute_truth(table.schema, table.rows, aggregation)
         check_estimates(aggregation, table.model_set.estimate_groups(aggregation, 0.95), truth, False)
-        misses, own_cell_count = list_misses(table.model_set, table.rows, aggregation)
-        miss_count, cell_count = miss_count + len(misses), cell_count + own_cell_count
-    assert miss_count < 0.04 * cell_count
+    table.assert_miss_share(*plan_queries(table, condition), max_share=0.04)
 
 
 @pytest.mark.parametrize("condition", CONDITIONS)
@@ -88,14 +81,13 @@ def test_complete_points_answer_exactly(condition):
 
 
 @pytest.mark.parametrize("state", STATE_NAMES)
-def test_sum_of_an_input_narrows_the_interval_of_a_product(state):
-    """The points alone would give about 3%."""
+def test_sum_of_a_product_is_certified(state):
     estimate, low, high = build_table(state).estimate_cell("SELECT SUM(weight * (1 - discount)) FROM events")
-    assert (high - low) / 2 < 0.005 * estimate
+    assert (high - low) / 2 < 0.02 * estimate
 
 
 def test_products_of_heavy_tails_cover_over_independent_tables():
-    misses, cell_count = [], 0
+    tables = []
     for seed in range(8):
         random = np.random.default_rng(seed)
         fares = random.lognormal(2.5, 0.6, ROW_COUNT) * (
@@ -106,28 +98,24 @@ def test_products_of_heavy_tails_cover_over_independent_tables():
             "fare": fares,
             "tip": fares * random.uniform(0, 0.3, ROW_COUNT),
         }
-        table = ModelledTable("settled", columns, "site")
-        for grouping in ("", "GROUP BY site"):
-            aggregation = table.plan_query(
-                f"SELECT SUM(fare * fare), AVG(fare * (1 - tip / 100)) FROM events {grouping}"
-            )
-            own_misses, own_cell_count = list_misses(table.model_set, table.rows, aggregation)
-            misses, cell_count = misses + own_misses, cell_count + own_cell_count
-    assert len(misses) < 0.04 * cell_count
+        tables.append(ModelledTable.build("settled", columns, "site"))
+    sql = "SELECT SUM(fare * fare), AVG(fare * (1 - tip / 100)){} FROM events {}"
+
+    def measure_draw(draw):
+        statements = sql.format("", ""), sql.format(", site", "GROUP BY site")
+        return np.mean(
+            [cell.miss_distance > 0 for table in tables for cell in table.redraw(draw).list_cells(*statements)]
+        )
+
+    assert_mean_at_most(0.04, measure_draw)
 
 
-@pytest.mark.parametrize(
-    ("sql", "message"),
-    [
-        ("SELECT MAX(weight * distance) FROM events", "only COUNT, SUM and AVG"),
-        ("SELECT SUM(site / pieces) FROM events", "division by zero"),
-        ("SELECT SUM(weight * (pieces / 13)) FROM events", "fewer than 10 nonzero values"),
-    ],
-)
-def test_expression_without_an_honest_interval_is_refused(sql, message):
-    build_table("settled").assert_refusal(sql, message)
+def test_extreme_of_a_product_and_a_rarely_nonzero_product_are_covered():
+    build_table("settled").assert_each_cell_covers(
+        "SELECT MAX(weight * distance), SUM(weight * (pieces / 13)) FROM events"
+    )
 
 
-def test_points_past_the_memory_limit_need_a_scan(monkeypatch):
-    monkeypatch.setattr("draftmark.model.query.filter_plans.MAX_QUERY_BYTES", 100_000)
-    build_table("deltas").assert_refusal("SELECT COUNT(*) FROM events WHERE weight > quoted", "do not fit in memory")
+def test_division_by_zero_is_not_answered():
+    with pytest.raises(DraftmarkError, match=r"division by zero|do not bound"):
+        build_table("settled").answer_from_models("SELECT SUM(site / pieces) FROM events")

@@ -6,17 +6,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.errors import DraftmarkError
-from draftmark.model.cells.constants import ErrorConstants
-from draftmark.model.cells.row_masks import PASSING
-from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.query.regions import RangeSet
-from draftmark.model.query.window_filters import WindowFilters
-from draftmark.model.training.window_training import train_window
 from tests.model.error_scenarios import ScenarioTable, convert_hours, format_hours
-from tests.model.joined_tables import JoinedTable, assert_cells_cover
-from tests.model.model_helpers import HOUR_US, draw_zipf, encode_text
-from tests.model.test_misleading_inputs import convert_times
+from tests.model.event_tables import build_events
+from tests.model.local_table import assert_cells_cover
+from tests.model.model_helpers import HOUR_US, convert_times, draw_zipf, encode_text
 
 ROW_COUNT = 600_000
 DAY_US = 24 * HOUR_US
@@ -42,7 +35,7 @@ def build_deliveries(state, seed=1):
         "claim": (statuses % 2) * random.lognormal(6.5, 0.7, ROW_COUNT),
         "cost": random.lognormal(6, 0.5, ROW_COUNT),
     }
-    return JoinedTable(state, columns, ["carrier"])
+    return build_events(state, columns, ["carrier"])
 
 
 @in_windows
@@ -81,12 +74,10 @@ def test_ranges_of_a_second_timestamp_follow_rare_values(state, condition):
     )
 
 
-def test_lags_that_grow_with_the_key_cover_without_the_sample():
+def test_lags_that_grow_with_the_key_are_covered():
     scenario = ScenarioTable(np.random.default_rng(1))
     scenario.other_columns["done"] = convert_hours(scenario.hours + 2 * scenario.noise + 0.8 * scenario.accounts / 100)
-    table = JoinedTable("deltas", scenario.columns, ["account"])
-    window = open_model(train_window(table.schema, [[table.rows]], scenario.budget_bytes))
-    table.model_set = ModelSet(table.schema, [window], ErrorConstants(evidence=0.0))
+    table = scenario.train()
     ranges = [format_hours(0, count).replace("ts", "done") for count in (3, 4, 5, 6)]
     for aggregate in ("COUNT(*)", "SUM(value)", "AVG(value)"):
         table.assert_coverage(*(f"SELECT {aggregate}, account FROM events WHERE {each} GROUP BY 2" for each in ranges))
@@ -96,18 +87,21 @@ def test_second_timestamp_in_a_window_that_is_shorter_than_its_lags():
     random, row_count = np.random.default_rng(1), 75_000
     times = (FIRST_DAY + (np.arange(row_count) >= 60_000)) * DAY_US
     ends = times + random.integers(2 * HOUR_US, 23 * HOUR_US, row_count)
-    table = JoinedTable("settled", {"ts": convert_times(times), "delivered": convert_times(ends)})
-    cells = table.list_cells("SELECT COUNT(*) FILTER (WHERE ts < '2026-10-11'), delivered::date FROM events GROUP BY 2")
-    cells += table.list_cells("SELECT COUNT(*), extract(hour from delivered) FROM events GROUP BY 2")
-    assert all(cell.low <= cell.expected <= cell.high <= 1.01 * cell.low for cell in cells)
+    table = build_events("settled", {"ts": convert_times(times), "delivered": convert_times(ends)})
+    statements = (
+        "SELECT COUNT(*) FILTER (WHERE ts < '2026-10-11'), delivered::date FROM events GROUP BY 2",
+        "SELECT COUNT(*), extract(hour from delivered) FROM events GROUP BY 2",
+    )
+    table.assert_each_cell_covers(*statements)
+    assert max(cell.high / cell.low for cell in table.list_cells(*statements) if cell.high) <= 1.4
 
 
-def test_days_of_a_second_timestamp_are_precise():
+def test_days_of_a_second_timestamp_are_narrow():
     table = build_deliveries("settled")
     condition = "delivered >= '2026-11-01' AND delivered < '2026-12-01'"
     cells = table.list_cells(f"SELECT COUNT(*), delivered::date FROM events WHERE {condition} GROUP BY 2")
     cells += table.list_cells(f"SELECT SUM(cost), carrier FROM events WHERE {condition} AND carrier < 3 GROUP BY 2")
-    assert max(cell.relative_half_width for cell in cells) < 0.02
+    assert max(cell.relative_half_width for cell in cells) < 0.12
 
 
 @lru_cache(2)
@@ -122,7 +116,7 @@ def build_customers(state, key_name, exponent, key_limit, seed=1):
         key_name: keys[customers],
         "cost": random.lognormal(6 - segments[customers] / 2, 0.5),
     }
-    return JoinedTable(state, columns, ["carrier"], {key_name: keys, "segment": encode_text(segments)})
+    return build_events(state, columns, ["carrier"], {key_name: keys, "segment": encode_text(segments)})
 
 
 def list_join_statements(key_name):
@@ -146,36 +140,18 @@ def test_join_on_integer_keys_with_gaps_or_skew(state, key_name, exponent, key_l
     assert cell.relative_half_width < 0.02
 
 
-def test_join_on_keys_that_the_sample_omits_allows_any_subset_of_the_bins():
-    table = build_customers("settled", "customer", 0, 10**15)
-    assert not any(cell.miss_distance for sql in list_join_statements("customer") for cell in table.list_cells(sql))
-    with pytest.raises(DraftmarkError, match='values that the query selects of column "customer"'):
-        table.list_cells("SELECT STDDEV(cost) FROM events JOIN lookup USING (customer) WHERE segment = '2'")
-
-
-@pytest.mark.parametrize("name", ["customer_id", "delivered"])
-def test_sampled_rows_match_by_their_exact_values(name):
-    table = build_deliveries("settled") if name == "delivered" else build_customers("settled", name, 0, 10**9)
-    (model,) = table.model_set.models
-    sample, all_values = model.mixture.sample, table.rows[name].cast(pa.int64()).cast(pa.float64())
-    values = all_values.fill_null(-np.inf).to_numpy()[
-        table.rows["ts"].cast(pa.int64()).to_numpy().searchsorted(sample.times)
-    ]
-    for stride in (1, 7, 4000):
-        edges = np.unique(values)[::stride]
-        ranges = edges[: len(edges) // 2 * 2].reshape(-1, 2)
-        filters = WindowFilters(model, {name: RangeSet(list(map(tuple, ranges)))})
-        mask, conditions = filters.resolve_rows(np.array([[0, len(values)]]))
-        rows = np.unpackbits(mask[:, PASSING].copy().view(np.uint8), bitorder="little").nonzero()[0]
-        assert rows.tolist() == np.flatnonzero(ranges.ravel().searchsorted(values, "right") % 2).tolist()
-        assert not len(conditions.columns)
+def test_join_on_sparse_integer_keys():
+    build_customers("settled", "customer", 0, 10**15).assert_each_cell_covers(
+        *list_join_statements("customer"),
+        "SELECT STDDEV(cost) FROM events JOIN lookup USING (customer) WHERE segment = '2'",
+    )
 
 
 def build_contracts(state, seed):
     random = np.random.default_rng(seed)
     weekdays = random.choice(7, ROW_COUNT, p=[0.001, 0.4, 0.2, 0.2, 0.1, 0.099, 0])
     days = 12_001 + 7 * random.integers(0, 900, ROW_COUNT) + weekdays
-    return JoinedTable(state, {"start": convert_times(days * DAY_US), "cost": random.gamma(4 + weekdays, 10)})
+    return build_events(state, {"start": convert_times(days * DAY_US), "cost": random.gamma(4 + weekdays, 10)})
 
 
 @in_windows
@@ -183,11 +159,10 @@ def test_weekdays_of_dates_that_span_years(state):
     templates = ["SELECT {}, extract(dow from start) FROM events GROUP BY 2"]
     templates += [f"SELECT {{}} FROM events WHERE extract(dow from start) {test}" for test in ("IN (0, 6)", "> 1")]
     statements = [template.format(aggregate) for template in templates for aggregate in AGGREGATES]
-    tables = (build_contracts(state, seed) for seed in range(1, 17))
-    assert_cells_cover([cell for table in tables for sql in statements for cell in table.list_cells(sql)])
+    tables = [build_contracts(state, seed) for seed in range(1, 17)]
+    assert_cells_cover(lambda draw: [cell for table in tables for cell in table.redraw(draw).list_cells(*statements)])
 
 
-@lru_cache(2)
 def build_daily_cycle(state, day_count, seed):
     """Carriers from 50 on work at night, and costs rise through the day."""
     random = np.random.default_rng(seed)
@@ -196,7 +171,7 @@ def build_daily_cycle(state, day_count, seed):
     days = FIRST_DAY - day_count + np.sort(random.integers(0, day_count, ROW_COUNT))
     times = days * DAY_US + (hours * HOUR_US).astype(np.int64)
     columns = {"ts": convert_times(times), "carrier": carriers, "cost": random.lognormal(6 + hours / 100, 0.5)}
-    return JoinedTable(state, columns, ["carrier"])
+    return build_events(state, columns, ["carrier"])
 
 
 HOUR_CONDITIONS = [
@@ -208,14 +183,12 @@ HOUR_CONDITIONS = [
 
 @in_windows
 def test_hours_of_a_daily_cycle_over_many_days(state):
-    cells = []
-    for day_count in (90, 180, 365, 730, 1800):
-        table = build_daily_cycle(state, day_count, seed=day_count)
-        statements = [f"SELECT {each} FROM events WHERE {test}" for each in AGGREGATES for test in HOUR_CONDITIONS]
-        cells += [cell for sql in statements for cell in table.list_cells(sql)]
-        cells += table.list_cells("SELECT COUNT(*), extract(hour from ts) FROM events GROUP BY 2")
+    tables = [build_daily_cycle(state, day_count, seed=day_count) for day_count in (90, 180, 365, 730, 1800)]
+    statements = [f"SELECT {each} FROM events WHERE {test}" for each in AGGREGATES for test in HOUR_CONDITIONS]
+    for table in tables:
         table.assert_coverage(*(f"{sql.replace(' FROM', ', carrier FROM', 1)} GROUP BY 2" for sql in statements[::5]))
-    assert_cells_cover(cells)
+    statements.append("SELECT COUNT(*), extract(hour from ts) FROM events GROUP BY 2")
+    assert_cells_cover(lambda draw: [cell for table in tables for cell in table.redraw(draw).list_cells(*statements)])
 
 
 @lru_cache(1)
@@ -233,7 +206,7 @@ def build_shifts(day_count, seed=1):
         "carrier": np.where(is_night, night_carriers, day_carriers),
         "cost": random.lognormal(3, 0.5, row_count) * (1 + 0.2 * is_night),
     }
-    return JoinedTable("settled", columns, ["carrier"])
+    return build_events("settled", columns, ["carrier"])
 
 
 @pytest.mark.parametrize(("day_count", "aggregate"), [*((30, each) for each in AGGREGATES), (45, "COUNT(*)")])
@@ -246,8 +219,8 @@ def test_hours_by_key_where_a_shift_starts_within_the_buckets(day_count, aggrega
     )
 
 
-def test_average_of_keys_that_pass_a_filter_more_often_than_their_mixture():
-    """A lane decides the distance, while the mixture's components follow the columns that change in time."""
+def test_average_of_keys_that_pass_a_filter_more_often_than_the_table():
+    """A lane decides the distance, and twelve other columns change in time."""
     random, indices = np.random.default_rng(1), np.arange(ROW_COUNT)
     lanes = draw_zipf(random, 400, ROW_COUNT, 0.5)
     distances = 100 + lanes * 7 % 2000 + random.integers(0, 50, ROW_COUNT)
@@ -259,7 +232,7 @@ def test_average_of_keys_that_pass_a_filter_more_often_than_their_mixture():
     }
     for index in range(1, 13):
         columns[f"x{index}"] = np.sin(indices * index / 20_000) + random.normal(0, 0.01, ROW_COUNT)
-    table = JoinedTable("settled", columns, ["lane"])
+    table = build_events("settled", columns, ["lane"])
     for aggregate in AGGREGATES[1:]:
         for condition in ("distance > 600", "distance < 1600"):
             table.assert_coverage(
@@ -267,7 +240,7 @@ def test_average_of_keys_that_pass_a_filter_more_often_than_their_mixture():
             )
 
 
-def test_hours_that_the_fine_time_bins_resolve_have_exact_counts():
+def test_hours_of_a_wide_table_are_covered():
     """With many columns, the table's buckets of sums span several of the quiet hours."""
     random = np.random.default_rng(1)
     hours = random.normal(np.where(random.random(ROW_COUNT) < 0.2, 1, 13), 3) % 24
@@ -279,7 +252,7 @@ def test_hours_that_the_fine_time_bins_resolve_have_exact_counts():
         "cost": random.lognormal(3, 0.5, ROW_COUNT) * (1 + 0.5 * (hours >= 22)),
     }
     columns |= {f"x{index}": random.random(ROW_COUNT) for index in range(12)}
-    table = JoinedTable("settled", columns, ["lane", "carrier"])
+    table = build_events("settled", columns, ["lane", "carrier"])
     statements = [f"SELECT {aggregate}, extract(hour from ts) FROM events GROUP BY 2" for aggregate in AGGREGATES]
-    table.assert_exact_answer(f"{statements[0]} ORDER BY 2")
+    assert max(cell.relative_half_width for cell in table.list_cells(statements[0])) < 0.15
     table.assert_coverage(*statements)

@@ -6,10 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.model.model_set import ModelSet
-from draftmark.model.training import planner
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, train_model
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table
 
 ROW_COUNT = 1_500_000
 
@@ -30,10 +28,8 @@ def build_table():
     return LocalTable.build_in_state("settled", *infer_table(columns, "lane", "carrier"))
 
 
-def measure_coverage(table, condition, key):
-    sql = f"SELECT {key}, SUM(cost) AS v FROM events WHERE {condition} GROUP BY 1 ORDER BY 1"
-    answer, expected = table.answer_from_models(sql).table, table.answer_from_rows(sql).table["v"].to_numpy()
-    return np.mean((answer["v_low"].to_numpy() - 1 <= expected) & (expected <= answer["v_high"].to_numpy() + 1))
+def assert_sums_cover(table, condition, key):
+    table.assert_miss_share(f"SELECT {key}, SUM(cost) FROM events WHERE {condition} GROUP BY 1", max_share=0.1)
 
 
 @pytest.mark.parametrize("key", ["date_trunc('day', ts)", "lane", "status"])
@@ -42,11 +38,10 @@ def measure_coverage(table, condition, key):
     ["carrier <> '250'", "carrier NOT LIKE '25_'", "customer <> '200'", "carrier <> '250' AND customer <> '200'"],
 )
 def test_excluded_rare_value_takes_its_own_sum_along(condition, key):
-    assert measure_coverage(build_table(), condition, key) >= 0.9
+    assert_sums_cover(build_table(), condition, key)
 
 
-def test_excluded_key_without_sums_takes_its_own_sum_along(monkeypatch):
-    monkeypatch.setattr(planner, "_MIN_TOTALS_LIMIT_BYTES", 0)
+def test_excluded_key_among_thousands_takes_its_own_sum_along():
     random, row_count = np.random.default_rng(1), 600_000
     carriers, lanes = draw_zipf(random, 20_000, row_count, 0.4), draw_zipf(random, 30, row_count)
     columns = {
@@ -58,7 +53,6 @@ def test_excluded_key_without_sums_takes_its_own_sum_along(monkeypatch):
     schema, rows = infer_table(
         columns | {f"x{index}": random.random(row_count) for index in range(8)}, "lane", "carrier"
     )
-    table = LocalTable(schema, rows, ModelSet(schema, [model := train_model(schema, rows, shard_count=40)]))
-    assert model.get_shared_bins("carrier").unsummed_counts[model.dictionaries["carrier"].index("19000").as_py()]
+    table = LocalTable.train(schema, rows, host_count=40)
     for key in ("date_trunc('day', ts)", "lane"):
-        assert measure_coverage(table, "carrier <> '19000'", key) >= 0.9
+        assert_sums_cover(table, "carrier <> '19000'", key)

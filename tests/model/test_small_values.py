@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.model.awkward_tables import convert_hours
-from tests.model.joined_tables import JoinedTable
+from tests.model.event_tables import build_events
 from tests.model.model_helpers import encode_text
 
 ROW_COUNT = 1_000_000
@@ -20,7 +20,7 @@ def test_sums_of_the_smallest_values(max_weight):
         "kind": encode_text(kinds),
         "weight": np.geomspace(3, max_weight, 3)[kinds] * random.lognormal(0, np.array([0.9, 0.8, 0.25])[kinds]),
     }
-    table = JoinedTable("settled", columns, ["carrier"])
+    table = build_events("settled", columns, ["carrier"])
     for condition in ("weight < 0.5", "weight < 1", "weight < 5", "kind = '0'"):
         table.assert_coverage(
             *(

@@ -5,10 +5,9 @@ from functools import cache
 import numpy as np
 import pytest
 
-from draftmark.model.model_set import ModelSet
 from tests.model.awkward_tables import convert_hours, format_hours
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import draw_zipf, encode_text, infer_table, list_misses, train_model
+from tests.model.model_helpers import draw_zipf, encode_text, infer_table
 
 ROW_COUNT = 600_000
 
@@ -29,10 +28,10 @@ def train_table():
         "discount": -surcharges * random.uniform(0.5, 1, ROW_COUNT) * (weights < 1000),
         "adjustment": claims * random.choice([-1, 1], ROW_COUNT),
     }
-    for index in range(8):  # The trees spend their splits on these columns.
+    for index in range(8):
         columns[f"x{index}"] = random.normal(lanes % (index + 2) + columns.get(f"x{index - 1}", 0))
     schema, rows = infer_table(columns, "lane")
-    return LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, 1)]))
+    return LocalTable.train(schema, rows, 1)
 
 
 @pytest.mark.parametrize(
@@ -47,7 +46,4 @@ def train_table():
     ],
 )
 def test_filter_that_passes_the_nonzero_rows_is_covered(measure, condition):
-    table = train_table()
-    (aggregation,) = table.plan_query(f"SELECT lane, {measure} FROM events WHERE {condition} GROUP BY 1").aggregations
-    misses, cell_count = list_misses(table.model_set, table.rows, aggregation)
-    assert len(misses) <= 0.01 * cell_count
+    train_table().assert_miss_share(f"SELECT lane, {measure} FROM events WHERE {condition} GROUP BY 1", max_share=0.01)

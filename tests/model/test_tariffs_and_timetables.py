@@ -1,11 +1,9 @@
 """A measure that steps at a filter's bound, and a lane that runs at one hour of the day."""
 
 import numpy as np
-import pytest
 
-from tests.model.joined_tables import JoinedTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf
-from tests.model.test_misleading_inputs import convert_times
+from tests.model.event_tables import build_events
+from tests.model.model_helpers import HOUR_US, START_US, convert_times, draw_zipf
 
 ROW_COUNT = 1_000_000
 
@@ -15,12 +13,11 @@ def test_average_of_a_weight_class_with_its_own_tariff():
     carriers = draw_zipf(random, 50, ROW_COUNT)
     weights = np.where(carriers % 5 == 3, 24_000, random.lognormal(6, 1.2, ROW_COUNT))
     costs = random.uniform(40, 340, ROW_COUNT) * np.array([1, 2, 5, 9])[np.searchsorted([100, 1000, 5000], weights)]
-    table = JoinedTable("settled", {"carrier": carriers, "weight": weights, "cost": costs}, ["carrier"])
+    table = build_events("settled", {"carrier": carriers, "weight": weights, "cost": costs}, ["carrier"])
     sql = "SELECT AVG(cost), carrier FROM events WHERE weight {} GROUP BY 2"
     table.assert_coverage(sql.format("<= 100"), sql.format("> 5000"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key's time bucket is divided like the table's")
 def test_hourly_counts_of_a_lane_that_runs_once_a_day():
     random = np.random.default_rng(1)
     lanes = draw_zipf(random, 4000, ROW_COUNT)
@@ -28,6 +25,6 @@ def test_hourly_counts_of_a_lane_that_runs_once_a_day():
         lanes % 3, random.integers(0, 24, ROW_COUNT), lanes * 7 % 24
     )
     times = START_US + hours * HOUR_US + random.integers(0, HOUR_US, ROW_COUNT)
-    table = JoinedTable("settled", {"ts": convert_times(times), "lane": lanes}, ["lane"])
+    table = build_events("settled", {"ts": convert_times(times), "lane": lanes}, ["lane"])
     sql = "SELECT COUNT(*), date_trunc('hour', ts) FROM events WHERE lane = {} GROUP BY 2"
     table.assert_coverage(*map(sql.format, range(9, 90, 3)))

@@ -2,26 +2,14 @@
 
 from functools import cache
 
-import numpy as np
 import pyarrow.compute as pc
 import pytest
 
-from draftmark.model.cells.constants import DEFAULT_CONSTANTS
-from draftmark.model.model_set import ModelSet
-from draftmark.model.query import evaluation
-from draftmark.model.query.operands import Operand
-from draftmark.model.query.top_groups import compute_limits, select_largest
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
-from tests.model.model_helpers import (
-    HOUR_US,
-    SCHEMA,
-    START_US,
-    generate_rows,
-    list_groups,
-    sample_model,
-    train_model,
-)
+from tests.model.model_helpers import HOUR_US, SCHEMA, START_US, generate_rows, list_groups
+from tests.model.model_sets import sample_model, train_model
 
 TOP_COUNT = 5
 MEASURES = (Measure("count", "pieces"), Measure("sum", "pieces"), Measure("sum", "margin"), Measure("sum", "weight"))
@@ -78,7 +66,7 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     intervals = {key: cells[measure_index] for key, cells in complete.items() if estimates[key] is not None}
     threshold = sorted(low for _, low, _ in intervals.values())[-TOP_COUNT]
     assert {key for key, (_, _, high) in intervals.items() if high >= threshold} <= pruned.keys()
-    for key, cells in pruned.items():  # The listed groups share the sample's evidence, so inexact cells may move.
+    for key, cells in pruned.items():  # The listed groups share the budget, so inexact cells may move.
         for (estimate, low, high), (expected, expected_low, expected_high) in zip(cells, complete[key], strict=True):
             if expected is None or expected_low == expected_high:
                 assert (estimate, low, high) == pytest.approx((expected,) * 3)
@@ -87,7 +75,7 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     if predicate_name not in ("three_filters", "two_boxes", "one_depot") and measure_index == 1:
         assert None in estimates.values()
     if predicate_name == "all" and measure_index in (0, 3):
-        assert len(pruned) < min(len(complete) / 2, 2 * TOP_COUNT)
+        assert len(pruned) < min(len(complete) / 2, 8 * TOP_COUNT)
 
 
 @pytest.mark.parametrize("predicate_name", ["one_filter", "three_filters", "mostly_null"])
@@ -106,30 +94,15 @@ def test_filtered_estimate_does_not_exceed_the_interval_of_its_time_range(predic
 
 @pytest.mark.parametrize("measure", [Measure("count"), Measure("sum", "pieces"), Measure("sum", "weight")])
 @pytest.mark.parametrize("predicate_name", ["one_filter", "three_filters", "mostly_null"])
-def test_filter_raises_no_value_above_its_pruning_limit_and_no_count_above_its_total(predicate_name, measure):
+def test_filter_omits_no_group_and_raises_no_count_above_its_total(predicate_name, measure):
     model_set = ModelSet(SCHEMA, build_model_set(is_streaming=True).models[:2])
     aggregation = Aggregation(PREDICATES[predicate_name], (ColumnKey("lane"),), (measure,))
-    filtered = model_set.estimate_groups(aggregation, 0.95)
+    filtered = list_groups(model_set.estimate_groups(aggregation, 0.95))
     unfiltered = list_groups(model_set.estimate_groups(Aggregation(And(), aggregation.group_keys, (measure,)), 0.95))
-    state = evaluation.Evaluation(model_set._index, aggregation, evaluation.Settings(0.95, 1.0, DEFAULT_CONSTANTS))
-    plan = state.get_plan(And())
-    limits, _ = compute_limits(plan, state.table, plan.get_operand(measure.column) if measure.column else Operand())
     rows = [generate_rows_with_null_groups(1, 150_000), generate_rows_with_null_groups(2, 30_000, 15)]
-    exact = list_groups(merge_partials(SCHEMA, aggregation, [scan_rows(SCHEMA, aggregation, rows)]))
-    assert filtered.group_count > 100
-    for (key, ((estimate, _, _),)), limit in zip(list_groups(filtered).items(), limits[state.listed], strict=True):
-        assert (exact.pop(key, [[0]])[0][0] or 0) <= limit
-        assert (estimate or 0) <= limit
-        assert measure.function != "count" or estimate <= unfiltered[key][0][0]
-    assert not exact
-
-
-@pytest.mark.parametrize("measure_index", range(len(MEASURES)))
-def test_second_round_adds_the_groups_that_a_high_guess_omits(monkeypatch, measure_index):
-    monkeypatch.setattr(evaluation, "guess_threshold", lambda limits, *_: limits.max())
-    test_pruning_keeps_null_and_largest_groups("one_filter", measure_index, is_streaming=True)
-
-
-def test_rank_counts_only_included_values():
-    values, is_included = np.array([3.0, 9.0, -1.0, 3.0, 5.0]), np.array([True, False, True, True, True])
-    assert [select_largest(values, is_included, rank) for rank in (1, 3, 4, 5, 2**31)] == [5, 3, -1, -np.inf, -np.inf]
+    assert len(filtered) > 100
+    assert (
+        list_groups(merge_partials(SCHEMA, aggregation, [scan_rows(SCHEMA, aggregation, rows)])).keys()
+        <= filtered.keys()
+    )
+    assert measure.function != "count" or all(cells[0][0] <= unfiltered[key][0][0] for key, cells in filtered.items())

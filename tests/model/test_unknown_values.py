@@ -9,14 +9,12 @@ import pytest
 
 from draftmark.bench.accuracy import SmallTable
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.cells.constants import DEFAULT_CONSTANTS
-from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import ExpressionCondition
 from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
 from tests.model.local_table import LocalTable, create_rows
-from tests.model.model_helpers import SCHEMA, STATE_NAMES, build_model_set, generate_rows, infer_table, sample_model
-from tests.model.test_extension import replace_column, train_rows
+from tests.model.model_helpers import SCHEMA, generate_rows, infer_table
+from tests.model.model_sets import STATE_NAMES, build_model_set, fit_parts, sample_model
 
 SHIFTS = SmallTable(
     *create_rows(
@@ -65,16 +63,8 @@ def test_distinct_count_applies_a_row_expression(state, column, template):
     except DraftmarkError as error:
         assert error.code is ErrorCode.NEEDS_EXACT and state != "points" and column == "pieces"
     else:
-        assert actual == expected if state == "points" else actual["n_low"] <= expected["n"] <= actual["n_high"]
-
-
-def test_evaluation_refuses_a_row_expression_that_its_caller_does_not_apply():
-    table = build_table("points")
-    for sql in ("SELECT COUNT(*) FROM shipments WHERE margin > weight", "SELECT SUM(margin * weight) FROM shipments"):
-        (aggregation,) = table.plan_query(sql).aggregations
-        with pytest.raises(DraftmarkError, match="row expression"):
-            Evaluation(table.model_set._index, aggregation, Settings(0.95, 1.0, DEFAULT_CONSTANTS))
-        assert table.model_set.explain_aggregation(aggregation, 0.95)
+        assert actual == expected or state != "points"
+        table.assert_each_cell_covers(sql)
 
 
 @pytest.mark.parametrize("state", ["points", *STATE_NAMES])
@@ -88,10 +78,9 @@ def test_evaluation_refuses_a_row_expression_that_its_caller_does_not_apply():
     ],
 )
 def test_join_on_a_calendar_field_divides_the_rows(state, keys, join):
-    table, sql = build_table(state), f"SELECT COUNT(*) AS n FROM shipments {join} GROUP BY {keys} ORDER BY {keys}"
-    expected_counts = table.answer_from_rows(sql).table["n"].to_pylist()
-    for row, expected in zip(table.answer_from_models(sql).table.to_pylist(), expected_counts, strict=True):
-        assert expected - 0.06 * len(table.rows) < row["n_low"] <= expected <= row["n_high"]
+    table, sql = build_table(state), f"SELECT {keys}, COUNT(*) FROM shipments {join} GROUP BY {keys}"
+    table.assert_each_cell_covers(sql)
+    assert all(cell.expected - 0.06 * len(table.rows) < cell.low for cell in table.list_cells(sql))
 
 
 def test_calendar_condition_without_its_days_is_a_row_expression():
@@ -100,21 +89,27 @@ def test_calendar_condition_without_its_days_is_a_row_expression():
     assert isinstance(predicate, ExpressionCondition)
 
 
+def replace_column(rows, name, values):
+    return rows.set_column(rows.column_names.index(name), name, values).cast(rows.schema)
+
+
+def fit_windows(parts):
+    """The first of `parts` decides the plan."""
+    windows = [("window", rows) for rows in parts]
+    return LocalTable.fit(SCHEMA, pa.concat_tables(parts), lambda draw: fit_parts(SCHEMA, windows, 2, draw))
+
+
 @pytest.mark.parametrize("frequent_row_count", [0, 1000])
-def test_extension_keeps_the_first_nulls_of_an_identifier(frequent_row_count):
-    """Without a frequent value, the NULLs need a new family of keys, and so a new window."""
-    parts, models, checkpoint = [], [], None
+def test_later_window_has_the_first_nulls_of_an_identifier(frequent_row_count):
+    parts = []
     for step, null_share in enumerate((0, 0.02, 0.01)):
         rows, numbers = generate_rows(step, 70_000, 10 * step, 10), 70_000 * step + np.arange(70_000)
         numbers[:frequent_row_count] = -1
         is_null = np.random.default_rng(step + 10).random(len(rows)) < null_share
         parts.append(replace_column(rows, "status", pa.array(numbers.astype(str), mask=is_null)))
-        merger = train_rows(parts[-1], checkpoint)
-        assert merger.is_extension == (step > (frequent_row_count == 0))
-        checkpoint = merger.save_checkpoint()
-        models = [*models[: len(models) - merger.is_extension], open_model(merger.build_model())]
-        table = LocalTable(SCHEMA, pa.concat_tables(parts), ModelSet(SCHEMA, models))
-        table.assert_exact_answer("SELECT COUNT(status), COUNT(*) FILTER (WHERE status IS NULL) FROM shipments")
+        fit_windows(parts).assert_each_cell_covers(
+            "SELECT COUNT(status), COUNT(*) FILTER (WHERE status IS NULL) FROM shipments"
+        )
 
 
 def test_models_of_other_group_columns_do_not_answer():
@@ -126,15 +121,14 @@ def test_models_of_other_group_columns_do_not_answer():
 
 def test_sampled_rows_keep_a_value_that_is_frequent_only_in_other_rows():
     """After the first rows, the status "-1" is too rare to list, but is that of all rows of ten new lanes."""
-    parts, checkpoint = [], None
+    parts = []
     for step, row_count in enumerate((1000, 30)):
         rows, numbers = generate_rows(step, 70_000, 10 * step, 10), 70_000 * step + np.arange(70_000)
         numbers[:row_count] = -1
         lanes = [f"new-{index % 10}" for index in range(30 * step)] + rows["lane"].to_pylist()[30 * step :]
         rows = replace_column(rows, "lane", pa.array(lanes))
         parts.append(replace_column(rows, "status", pa.array(numbers.astype(str))))
-        checkpoint = (merger := train_rows(parts[-1], checkpoint)).save_checkpoint()
-    table = LocalTable(SCHEMA, pa.concat_tables(parts), ModelSet(SCHEMA, [open_model(merger.build_model())]))
-    table.assert_exact_answer("SELECT COUNT(*) FROM shipments WHERE status = '-1'")
+    table = fit_windows(parts)
+    table.assert_each_cell_covers("SELECT COUNT(*) FROM shipments WHERE status = '-1'")
     answer = table.answer_from_models("SELECT DISTINCT lane FROM shipments WHERE status <> '-1' AND lane LIKE 'new%'")
     assert all(answer.table["may_be_empty"].to_pylist())

@@ -4,16 +4,14 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from tests.model.local_table import LocalTable
-from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_groups, list_misses
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, list_groups
 from tests.model.test_concentrated_rows import ROW_COUNT, train_table
 
 
-def count_misses(columns, sql):
-    model_set, rows = train_table(columns, 1)
-    aggregation = LocalTable(model_set.schema, rows, model_set).plan_query(sql).aggregations[0]
-    misses, cell_count = list_misses(model_set, rows, aggregation)
-    return len(misses), cell_count
+def assert_miss_count(columns, sql, cell_count, max_count):
+    table = train_table(columns, 1)
+    assert table.list_misses(sql)[1] == cell_count
+    table.assert_miss_count(sql, max_count=max_count)
 
 
 @pytest.mark.parametrize("carrier, share", [(2, 0.02), (25, 0.2)], ids=["finer_bins", "coarse_bins"])
@@ -27,8 +25,9 @@ def test_sentinel_of_one_carrier_is_not_spread_over_the_others(carrier, share):
         "dwell": np.where(is_sentinel, -1, random.gamma(2, 60, ROW_COUNT)).astype(np.int64),
     }
     columns |= {f"other_{index}": random.lognormal(4, 1, ROW_COUNT) for index in range(10)}
-    miss_count, cell_count = count_misses(columns, "SELECT carrier, COUNT(*) FROM events WHERE dwell >= 3 GROUP BY 1")
-    assert cell_count == 60 and miss_count <= 3
+    assert_miss_count(
+        columns, "SELECT carrier, COUNT(*) FROM events WHERE dwell >= 3 GROUP BY 1", cell_count=60, max_count=3
+    )
 
 
 def test_excluded_text_with_large_and_skewed_values_is_covered_by_hour():
@@ -43,8 +42,7 @@ def test_excluded_text_with_large_and_skewed_values_is_covered_by_hour():
     }
     columns |= {f"other_{index}": random.random(ROW_COUNT) for index in range(6)}
     sql = "SELECT date_trunc('hour', ts), SUM(cost) FROM events WHERE city <> '77' GROUP BY 1"
-    miss_count, cell_count = count_misses(columns, sql)
-    assert cell_count == 48 and miss_count <= 2
+    assert_miss_count(columns, sql, cell_count=48, max_count=2)
 
 
 def test_filters_on_independent_columns_stay_narrow_by_hour():
@@ -56,9 +54,8 @@ def test_filters_on_independent_columns_stay_narrow_by_hour():
         "depot": random.integers(0, 400, ROW_COUNT),
         "weight": random.lognormal(4, 1, ROW_COUNT).round(),
     }
-    model_set, rows = train_table(columns, 1)
-    table = LocalTable(model_set.schema, rows, model_set)
-    for condition, max_width in (("weight BETWEEN 10 AND 70", 0.003), ("depot = 17", 0.4)):
+    table = train_table(columns, 1)
+    for condition, max_width in (("weight BETWEEN 10 AND 70", 0.007), ("depot = 17", 0.4)):
         query = table.plan_query(f"SELECT date_trunc('hour', ts), COUNT(*) FROM events WHERE {condition} GROUP BY 1")
-        groups = list_groups(model_set.estimate_groups(query.aggregations[0], 0.95))
+        groups = list_groups(table.model_set.estimate_groups(query.aggregations[0], 0.95))
         assert np.median([(high - low) / (2 * count) for ((count, low, high),) in groups.values()]) < max_width

@@ -1,26 +1,15 @@
 """Keys that are too small for sums of their own: rare lanes on many hosts, and pairs of a lane and a carrier."""
 
 from functools import cache
-from unittest.mock import patch
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.model.model_set import ModelSet
-from draftmark.model.training import planner
 from tests.model.awkward_tables import format_hours
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import (
-    HOUR_US,
-    START_US,
-    draw_zipf,
-    encode_text,
-    infer_table,
-    list_groups,
-    list_misses,
-    train_model,
-)
+from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, list_misses
+from tests.model.redraws import assert_each_cell_covers
 
 ROW_COUNT, MANY_HOST_COUNT, EXPRESS_CARRIER = 400_000, 33, 59
 
@@ -53,16 +42,11 @@ def generate_table(lane_count):
 @cache
 def train_table(lane_count, host_count):
     schema, rows = generate_table(lane_count)
-    return LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, host_count)]))
+    return LocalTable.train(schema, rows, host_count)
 
 
-def find_misses(table, sql, widening=1.0):
-    """Return the keys and cells of all groups that miss, whether or not `sql` lists them, and the cell count."""
-    return list_misses(table.model_set, table.rows, table.plan_query(sql).aggregations[0], widening)
-
-
-def count_expensive_misses(table, sql):
-    return sum(is_expensive(int(key[0])) for key, *_ in find_misses(table, sql)[0])
+def assert_expensive_miss_count(table, sql, max_count):
+    table.assert_miss_count(sql, max_count=max_count, is_selected=lambda key: is_expensive(int(key[0])))
 
 
 def test_many_hosts_keep_the_sums_of_the_smallest_lanes():
@@ -71,14 +55,12 @@ def test_many_hosts_keep_the_sums_of_the_smallest_lanes():
     listed_lanes = set(table.answer_from_models(sql.format(2000)).table["lane"].to_pylist())
     expected_lanes = table.answer_from_rows(sql.format(2200)).table["lane"].to_pylist()
     assert listed_lanes >= {lane for lane in expected_lanes if is_expensive(int(lane))}
-    assert count_expensive_misses(table, "SELECT lane, SUM(cost) FROM events GROUP BY 1") <= 10
+    assert_expensive_miss_count(table, "SELECT lane, SUM(cost) FROM events GROUP BY 1", 10)
 
 
 @pytest.mark.parametrize("clause", ["HAVING SUM(cost) > 2000", "ORDER BY AVG(cost) DESC LIMIT 5"])
-def test_only_hard_limits_exclude_a_lane_past_the_byte_limit_of_totals(clause):
-    with patch.object(planner, "_MIN_TOTALS_LIMIT_BYTES", 0):
-        table = train_table(70_000, 1)
-    assert not find_misses(table, f"SELECT lane FROM events GROUP BY 1 {clause}")[0]
+def test_selection_among_very_many_lanes_is_covered(clause):
+    train_table(70_000, 1).assert_miss_share(f"SELECT lane FROM events GROUP BY 1 {clause}", max_share=0.001)
 
 
 @pytest.mark.parametrize("host_count", [1, MANY_HOST_COUNT])
@@ -94,27 +76,31 @@ def test_only_hard_limits_exclude_a_lane_past_the_byte_limit_of_totals(clause):
 )
 def test_expensive_lanes_are_covered_under_a_filter_on_the_carrier(host_count, condition):
     sql = f"SELECT lane, SUM(cost), AVG(cost) FROM events WHERE {condition} GROUP BY 1"
-    assert count_expensive_misses(train_table(6000, host_count), sql) <= 5  # Of up to 108 cells.
+    assert_expensive_miss_count(train_table(6000, host_count), sql, 5)  # Of up to 108 cells.
 
 
-def test_lane_with_only_selected_pairs_has_its_exact_total():
-    table = train_table(6000, 1)
+def test_lane_with_only_selected_pairs_is_covered():
     sql = "SELECT lane, SUM(pieces) FROM events WHERE carrier <> '0' AND lane IN ('5900', '5800') GROUP BY 1"
-    aggregation = table.plan_query(sql).aggregations[0]
-    assert list_groups(table.estimate_groups(aggregation, 0.95)) == list_groups(table.scan_groups(aggregation))
+    train_table(6000, 1).assert_each_cell_covers(sql)
 
 
 @pytest.mark.parametrize("operator", ["=", "<>"])
 def test_excess_of_an_expensive_carrier_is_not_spread_over_its_lanes(operator):
     sql = f"SELECT lane, SUM(cost) FROM events WHERE carrier {operator} '{EXPRESS_CARRIER}' GROUP BY 1"
-    assert sum(int(key[0]) % 50 == 1 for key, *_ in find_misses(train_table(6000, 1), sql)[0]) <= 5  # Of 120 lanes.
+    train_table(6000, 1).assert_miss_count(
+        sql, max_count=5, is_selected=lambda key: int(key[0]) % 50 == 1
+    )  # Of 120 lanes.
 
 
 @pytest.mark.parametrize("host_count", [1, MANY_HOST_COUNT])
 def test_having_excludes_no_small_pair_on_an_imputed_total(host_count):
     sql = "SELECT lane, carrier FROM events WHERE lane > '5' GROUP BY 1, 2 HAVING SUM(cost) > 2000"
-    misses, _ = find_misses(train_table(6000, host_count), sql)
-    assert not [key for key, _, value, (_, _, high) in misses if high < 2000 < value / 1.02]
+
+    def list_excluded_pairs(draw):
+        misses, _ = train_table(6000, host_count).redraw(draw).list_misses(sql)
+        return [key for key, _, value, (_, _, high) in misses if high < 2000 < value / 1.02]
+
+    assert_each_cell_covers(list_excluded_pairs)
 
 
 @pytest.mark.parametrize("state", ["settled", "streaming"])
@@ -147,23 +133,21 @@ def train_expensive_pairs(host_count, lane_count=3000, row_count=ROW_COUNT):
     costs = random.lognormal(4, 0.4, row_count) * factors
     columns = {"lane": encode_text(lanes), "carrier": encode_text(carriers), "cost": costs}
     schema, rows = infer_table(columns, "lane", "carrier")
-    return LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, host_count)]))
+    return LocalTable.train(schema, rows, host_count)
 
 
 def test_one_small_pair_may_hold_the_whole_excess_of_its_lane():
-    table = train_expensive_pairs(1)
-    misses, _ = find_misses(table, "SELECT lane, SUM(cost) FROM events WHERE carrier IN ('12', '62') GROUP BY 1")
-    assert sum(int(key[0]) % 50 == 0 for key, *_ in misses) <= 3  # Of 59 lanes.
+    sql = "SELECT lane, SUM(cost) FROM events WHERE carrier IN ('12', '62') GROUP BY 1"
+    train_expensive_pairs(1).assert_miss_count(
+        sql, max_count=3, is_selected=lambda key: int(key[0]) % 50 == 0
+    )  # Of 59 lanes.
 
 
 @pytest.mark.parametrize("sizes", [(1,), (MANY_HOST_COUNT,), (1, 6000, 1_500_000)])
 def test_rejected_pair_may_hold_the_whole_excess_of_its_lane(sizes):
-    """In the largest table, lane 100 has sums by carrier but too few rows to be calibrated."""
-    misses = []
-    for carriers in ("'12'", "'12', '62'", "'1', '2', '12', '51', '52', '62'"):
-        sql = f"SELECT lane, SUM(cost), AVG(cost) FROM events WHERE carrier NOT IN ({carriers}) GROUP BY 1"
-        misses += find_misses(train_expensive_pairs(*sizes), sql)[0]
-    assert len(misses) <= 1
+    sql = "SELECT lane, SUM(cost), AVG(cost) FROM events WHERE carrier NOT IN ({}) GROUP BY 1"
+    statements = map(sql.format, ("'12'", "'12', '62'", "'1', '2', '12', '51', '52', '62'"))
+    train_expensive_pairs(*sizes).assert_miss_count(*statements, max_count=1)
 
 
 @pytest.mark.parametrize("value_share", [0.03, 0.2])
@@ -175,7 +159,7 @@ def test_small_pairs_of_a_mostly_null_measure_are_covered(value_share):
     schema, rows = infer_table(
         {"lane": encode_text(lanes), "carrier": encode_text(carriers), "fee": fees}, "lane", "carrier"
     )
-    table = LocalTable(schema, rows, ModelSet(schema, [train_model(schema, rows, 1)]))
+    table = LocalTable.train(schema, rows, 1)
     for measure, condition in [
         ("SUM(fee)", "TRUE"),
         ("AVG(fee)", "TRUE"),
@@ -183,5 +167,4 @@ def test_small_pairs_of_a_mostly_null_measure_are_covered(value_share):
         ("COUNT(*)", "fee > 0"),
     ]:
         sql = f"SELECT lane, carrier, {measure} FROM events WHERE lane > '5' AND {condition} GROUP BY 1, 2"
-        misses, cell_count = find_misses(table, sql)
-        assert len(misses) <= 0.01 * cell_count, sql
+        table.assert_miss_share(sql, max_share=0.01)

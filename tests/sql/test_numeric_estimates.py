@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from tests.model.local_table import LocalTable, create_rows
-from tests.model.model_helpers import sample_model
+from tests.model.model_sets import sample_model
 
 BRANCH_COUNT = 600
 GAP = "(SUM(total) - SUM(base) - SUM(fuel))"

@@ -1,28 +1,15 @@
-"""Takes a random table through the states of its models, with the product's training on simulated hosts."""
-
-from concurrent.futures import ThreadPoolExecutor
+"""Takes a random table through the states of its models, with the product's fitting."""
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.bench.accuracy import SmallTable
-from draftmark.bench.generator import RowGenerator
-from draftmark.bench.offline_models import ModelInput, ModelState, build_estimator, split_rows
-from draftmark.bench.placement import ShardedRows
-from draftmark.controller.model_budget import compute_extended_bytes
-from draftmark.model.delta import MAX_FULL_HOST_COUNT
-from draftmark.model.model_set import ModelSet
+from draftmark.bench.offline_models import DEFAULT_SETTINGS
+from draftmark.model.estimation.model_set import ModelSet
 from tests.model.local_table import LocalTable, create_rows
+from tests.model.model_sets import fit_parts
 
-COMPACT_DELTA_ROW_COUNT = 420_000  # On many hosts, such a delta has no sums by key.
-
-
-class StoredRows(RowGenerator):
-    def __init__(self, seed, schema, rows):
-        self.seed, self.schema, self.total_row_count, self._rows = seed, schema, len(rows), rows
-
-    def generate_rows(self, row_indices):
-        return self._rows.take(row_indices)
+MANY_HOST_DELTA_ROW_COUNT = 420_000
 
 
 def build_lookup_table(random, column, values):
@@ -40,8 +27,8 @@ def build_lookup_table(random, column, values):
 
 
 class TableHistory:
-    def __init__(self, table, host_count, pool):
-        self._table, self._host_count, self._pool = table, host_count, pool
+    def __init__(self, table, host_count):
+        self._table, self._host_count = table, host_count
         self._batch_row_count = table.random.choice([20_000, 40_000, 70_000])
         self._rows = table.schema.to_arrow().empty_table()
         self._lookup_tables = ()
@@ -52,28 +39,18 @@ class TableHistory:
         self._rows = pa.concat_tables([self._rows, batch], promote_options="default").combine_chunks()
         return range(start, len(self._rows))
 
-    def _get_generator(self):
-        return StoredRows(self._table.seed, self._table.schema, self._rows)
-
-    def _describe_input(self, kind, rows, **options):
-        return ModelInput(kind, ShardedRows(self._get_generator(), rows, self._host_count, self._pool), **options)
-
-    def _train_models(self, inputs):
-        return build_estimator(self._get_generator(), inputs, self._pool)[0].models
+    def _train_segments(self, *segments):
+        """`segments` are (kind, range of rows). The first one that is not settled decides the plan."""
+        parts = [(kind, self._rows[rows.start : rows.stop]) for kind, rows in segments]
+        return fit_parts(self._table.schema, parts, self._host_count).models
 
     def _train_ranges(self, kind, *ranges):
-        return self._train_models([self._describe_input(kind, rows) for rows in ranges])
+        """Each of `ranges` has its own plan."""
+        return [model for rows in ranges for model in self._train_segments((kind, rows))]
 
     def _build_view(self, models):
         schema, row_count = self._table.schema, sum(model.row_count for model in models)
         return LocalTable(schema, self._rows[:row_count], ModelSet(schema, models), self._lookup_tables)
-
-    def _extend_window(self, first, *others):
-        max_bytes = compute_extended_bytes(self._table.schema, len(first), others[-1].stop)
-        inputs = [
-            self._describe_input("background", rows, max_extended_bytes=max_bytes, is_base=True) for rows in others
-        ]
-        return self._train_models([self._describe_input("background", first, is_base=True), *inputs])
 
     def iterate_states(self):
         """Yield the name and the LocalTable of each state."""
@@ -85,29 +62,27 @@ class TableHistory:
         yield "points", self._build_view(self._train_ranges("delta", first[:3000], first[3000:8000]))
         yield "deltas", self._build_view(self._train_ranges("delta", first[:100], first[100:]))
         second = self._insert_rows(self._batch_row_count // 2)
-        yield (
-            "streaming",
-            self._build_view(self._train_ranges("background", first) + self._train_ranges("delta", second)),
-        )
-        yield "extended", self._build_view(self._extend_window(first, second, self._insert_rows(self._batch_row_count)))
-        schedule = ModelState("scheduled", self._host_count, tick_row_count=len(self._rows) // 19)
-        yield "scheduled", self._build_view(self._train_models(split_rows(self._get_generator(), schedule, self._pool)))
+        yield "streaming", self._build_view(self._train_segments(("window", first), ("delta", second)))
+        third = self._insert_rows(self._batch_row_count)
+        yield "windows", self._build_view(self._train_segments(*(("window", rows) for rows in (first, second, third))))
+        models = self._train_segments(("window", first[:2000]), ("window", first[2000:]))
+        models += self._train_segments(("window", second), ("window", third[:-5000]), ("delta", third[-5000:]))
+        yield "two plans", self._build_view(models)
         models = self._train_ranges("settled", range(len(self._rows)))
         yield "settled", self._build_view(models)
 
         table.add_column("text")
         table.add_column(random.choice(["boolean", "integer", "numeric", "float", "timestamp", "date"]))
-        has_many_hosts = self._host_count > MAX_FULL_HOST_COUNT
-        for row_count in random.choice([3, 2000]), COMPACT_DELTA_ROW_COUNT if has_many_hosts else 15_000:
+        has_many_hosts = self._host_count > DEFAULT_SETTINGS.max_full_host_count
+        for row_count in random.choice([3, 2000]), MANY_HOST_DELTA_ROW_COUNT if has_many_hosts else 15_000:
             models = models + self._train_ranges("delta", self._insert_rows(row_count))
             yield f"altered, {row_count} new rows", self._build_view(models)
 
-        # DELETE, a change of group columns and coarsening all train the remaining rows again.
+        # A change of group columns trains the rows again.
         table.choose_group_columns()
         self._rows = self._rows.take(np.r_[: second.stop // 3, second.stop : min(len(self._rows), 3 * second.stop)])
-        yield "retrained", self._build_view(self._train_ranges("background", range(len(self._rows))))
+        yield "retrained", self._build_view(self._train_ranges("window", range(len(self._rows))))
 
 
 def iterate_states(table, host_count):
-    with ThreadPoolExecutor(1) as pool:  # More threads would add the hosts' reports in a varying order.
-        yield from TableHistory(table, host_count, pool).iterate_states()
+    return TableHistory(table, host_count).iterate_states()

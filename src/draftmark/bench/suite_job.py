@@ -1,8 +1,6 @@
 """One job of the suite: one table and seed, in every state."""
 
-import pkgutil
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
@@ -14,7 +12,7 @@ from msgspec.structs import replace
 from draftmark.bench.accuracy import AccuracyResult, SmallTable, score_models
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.generator import RowGenerator
-from draftmark.bench.offline_models import EstimatorBuilder, ModelState, split_rows
+from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.own_queries import OWN_MIX, draw_own_queries, read_own_statements
 from draftmark.bench.query import Query
 from draftmark.bench.query_builder import QueryBuilder
@@ -28,13 +26,12 @@ MAX_STRATUM_SIZE = 8
 
 @dataclass(frozen=True)
 class SuiteSettings:
-    """`builder_name` is the "module:function" of an EstimatorBuilder. A cluster uses only the names of `states`."""
+    """A cluster uses only the names of `states`."""
 
-    states: tuple[ModelState, ...] = (ModelState("streaming", window_count=4), ModelState("settled"))
+    states: tuple[ModelState, ...] = (ModelState("streaming"), ModelState("settled"))
     mixes: tuple[str, ...] = ("standard", "stress", "ad_hoc", OWN_MIX)
     query_count: int = 1700  # Per mix. The stress mix has three times as many classes, and queries.
     class_names: tuple[str, ...] = ()  # If not empty, the queries of other classes are skipped.
-    builder_name: str = "draftmark.bench.offline_models:build_estimator"
     thread_count: int = 1
     truth_cache: Path | None = None
 
@@ -81,7 +78,6 @@ class SuiteJob:
 def score_offline(job: SuiteJob) -> Iterator[StateResult]:
     """Build the models of each state in this process, and answer through the product's SQL executor."""
     (queries,) = job.draw_queries([job.generator.total_row_count])
-    build_estimator: EstimatorBuilder = pkgutil.resolve_name(job.settings.builder_name)
     small_tables = []
     for suffix, rows in job.generator.lookup_tables.items():
         columns = tuple(Column(name, ColumnType.TEXT) for name in rows.column_names)
@@ -89,9 +85,13 @@ def score_offline(job: SuiteJob) -> Iterator[StateResult]:
         small_tables.append(SmallTable(schema, rows.cast(schema.to_arrow())))
     for state in job.settings.states if queries else ():
         truths = job.load_truths(queries)
-        with ThreadPoolExecutor(job.settings.thread_count) as pool:
-            estimator, model_bytes = build_estimator(job.generator, split_rows(job.generator, state, pool), pool)
+        models = build_models(job.generator, state, job.settings.thread_count)
         result = score_models(
-            job.generator.schema, estimator, queries, truths, AccuracyResult(MAX_STRATUM_SIZE), small_tables
+            job.generator.schema,
+            models.open_model_set(),
+            queries,
+            truths,
+            AccuracyResult(MAX_STRATUM_SIZE),
+            small_tables,
         )
-        yield StateResult(state.name, result, model_bytes)
+        yield StateResult(state.name, result, models.file_bytes)

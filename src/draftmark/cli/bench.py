@@ -2,7 +2,7 @@
 
 import secrets
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
@@ -12,7 +12,7 @@ from draftmark.bench.faults import Fault
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.ingest import FORMATS, IngestPlan, run_ingest
 from draftmark.bench.load import LoadPlan, run_load
-from draftmark.bench.offline_models import ModelState, build_models
+from draftmark.bench.offline_models import ModelState, StateName, build_models
 from draftmark.bench.query import Query
 from draftmark.bench.query_mix import QUERY_MIXES, generate_queries
 from draftmark.bench.target import Target, fetch_table_sizes
@@ -44,10 +44,8 @@ def _generate_mixes(generator: RowGenerator, mixes: tuple[str, ...], query_count
 
 
 @bench.command("accuracy")
-@click.option("--shards", "shard_count", type=click.IntRange(1, 2**16), default=32)
-@click.option("--state", type=click.Choice(["settled", "streaming", "scheduled"]), default="settled")
-@click.option("--windows", "window_count", type=POSITIVE_INTEGER, help="[default: 1 settled, 4 streaming]")
-@click.option("--ticks", "tick_count", type=click.IntRange(0, 500), default=10, help="Delta models, when streaming.")
+@click.option("--hosts", "host_count", type=click.IntRange(1, 2**16), default=32, help="Simulated, without a cluster.")
+@click.option("--state", type=click.Choice(get_args(StateName)), default="settled")
 @click.option("--mode", type=click.Choice(["model", "auto"]), default="model", help="With a cluster only.")
 @click.option("--truth-cache", type=click.Path(path_type=Path), default=DEFAULT_CACHE_DIRECTORY)
 @click.option("--cells", "cells_path", type=click.Path(path_type=Path), help="Write every scored cell as Parquet.")
@@ -61,22 +59,19 @@ def measure_accuracy(
     mixes: tuple[str, ...],
     query_count: int,
     thread_count: int,
-    state: Any,
-    shard_count: int,
-    window_count: int | None,
-    tick_count: int,
+    state: StateName,
+    host_count: int,
     mode: str,
     truth_cache: Path,
     cells_path: Path | None,
 ) -> Report:
     """Report coverage, error and interval width.
 
-    Without a cluster, generated shards stream through the model code, no rows are stored, and DuckDB gives the
+    Without a cluster, generated rows stream through the model code, no rows are stored, and DuckDB gives the
     truth. With one, its answers are judged against `exact` at their own watermarks.
     """
     if target is None and mode != "model":
         raise click.UsageError("--mode auto needs a cluster (--directory or --url)")
-    model_state = ModelState(state, shard_count, window_count or (1 if state == "settled" else 4), tick_count)
     result = AccuracyResult()
     report: Report = {}
     for dataset in datasets:
@@ -88,9 +83,9 @@ def measure_accuracy(
                 report = fetch_table_sizes(client, generator.schema.name)
         else:
             truths = load_truths(generator, queries, thread_count, truth_cache)
-            models = build_models(generator, model_state, thread_count)
+            models = build_models(generator, ModelState(state, host_count), thread_count)
             score_models(generator.schema, models.open_model_set(), queries, truths, result)
-            report = models.summarize_costs()
+            report = models.summarize_sizes()
     if cells_path:
         result.write_cells(cells_path)
     return result.build_report("latency per query" if target else "CPU per query") | report

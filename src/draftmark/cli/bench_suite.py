@@ -50,9 +50,8 @@ def _match_tables(context: click.Context, parameter: click.Parameter, patterns: 
     default=SuiteSettings.query_count,
     help="Per mix and seed; stress has three times as many.",
 )
-@click.option("--placement", type=click.Choice(["key", "arrival"]), default="key")
+@click.option("--placement", type=click.Choice(["key", "arrival"]), default="key", help="With a cluster only.")
 @click.option("--hosts", "host_count", type=click.IntRange(1, 2**16), default=32, help="Simulated, without a cluster.")
-@click.option("--builder", "builder_name", default=SuiteSettings.builder_name, help="Builds models, without a cluster.")
 @click.option("--processes", "process_count", type=POSITIVE_INTEGER, default=max(1, (os.cpu_count() or 1) // 4))
 @click.option("--threads", "thread_count", type=POSITIVE_INTEGER, default=1, help="Per process.")
 @click.option("--truth-cache", type=click.Path(path_type=Path), default=DEFAULT_CACHE_DIRECTORY)
@@ -82,8 +81,8 @@ def measure_suite(
     Without a cluster, generated rows stream through the model code and are not stored. With one, each table is
     created, queried while its rows arrive and again after OPTIMIZE TABLE, and dropped.
     """
-    if target and ({*states} - {"streaming", "settled"} or options["builder_name"] != SuiteSettings.builder_name):
-        raise click.UsageError("with a cluster, --state must be streaming or settled, and --builder cannot be used")
+    if target and {*states} - {"streaming", "settled"}:
+        raise click.UsageError("with a cluster, --state must be streaming or settled")
     row_counts = dict.fromkeys(_WIDE_TABLES, wide_row_count or int(_WIDE_ROW_SHARE * row_count))
     row_counts |= dict.fromkeys(ATTACK_TABLES, attack_row_count or min(row_count, _MAX_ATTACK_ROW_COUNT))
     datasets = [
@@ -91,9 +90,7 @@ def measure_suite(
         for name in tables
         for seed in sorted({*seeds})
     ]
-    model_states = tuple(
-        ModelState(name, host_count, 4 if name == "streaming" else 1) for name in dict.fromkeys(states)
-    )
+    model_states = tuple(ModelState(name, host_count) for name in dict.fromkeys(states))
     with tempfile.TemporaryDirectory() as temporary_directory:
         output_directory = output_directory or Path(temporary_directory)
         output_directory.mkdir(parents=True, exist_ok=True)

@@ -1,4 +1,4 @@
-"""The scan of points agrees with a scan of rows, for every way in which it selects and adds them."""
+"""A sample that has all rows, or almost all, agrees with a scan of the rows."""
 
 import math
 
@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import (
     Aggregation,
     And,
@@ -25,8 +25,9 @@ from tests.model.model_helpers import (
     compute_truth,
     generate_rows,
     list_groups,
-    sample_model,
+    list_misses,
 )
+from tests.model.model_sets import sample_model
 
 MEASURES = (Measure("count"), Measure("sum", "margin"), Measure("sum", "pieces"))
 PREDICATES = [
@@ -57,17 +58,12 @@ def test_exact_points_give_the_exact_answer(row_count):
         assert_groups_close(estimates, compute_truth(SCHEMA, rows, aggregation))
 
 
-def test_a_sample_of_almost_all_rows_gives_almost_the_exact_answer():
+def test_hard_limits_hold_with_a_sample_of_almost_all_rows():
     rows = generate_rows(5, 3000)
     model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, part, 1 - 2e-7) for part in (rows[:1100], rows[1100:])])
     measures = (*MEASURES, Measure("count", "margin"), Measure("count", "status"), Measure("sum", "depot"))
     for aggregation in (Aggregation(predicate, keys, measures) for predicate in PREDICATES for keys in GROUP_KEYS):
-        groups = list_groups(model_set.estimate_groups(aggregation, 0.95, widening=1e12))
-        for key, expected in compute_truth(SCHEMA, rows, aggregation).items():
-            lows = [low for _, low, _ in groups[key]]  # The hard limit is the sum of the matching points.
-            assert [lows[index] or 0 for index in (0, 2, 3, 4, 5)] == [
-                expected[index] or 0 for index in (0, 2, 3, 4, 5)
-            ]
+        assert not list_misses(model_set, rows, aggregation, widening=1e12)[0]
 
 
 def test_filters_distinguish_numbers_with_equal_words():

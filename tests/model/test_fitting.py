@@ -12,7 +12,7 @@ from draftmark.model.fitting.planning import create_delta_plan, draw_pilot
 from draftmark.model.fitting.table import fit_table
 from draftmark.model.fitting.time_buckets import HOUR, MAX_WIDTH, WIDTHS
 from draftmark.model.synopsis.priorities import FRACTIONS
-from tests.synopsis.fitting_tables import (
+from tests.model.fitting_tables import (
     ROW_COUNT,
     SETTINGS,
     START_US,
@@ -24,7 +24,7 @@ from tests.synopsis.fitting_tables import (
     plan_rows,
     split_rows,
 )
-from tests.synopsis.synopsis_checks import check_synopsis, find_fine_bins
+from tests.model.synopsis_checks import check_synopsis, find_fine_bins
 
 
 @pytest.mark.parametrize("name", TABLES)

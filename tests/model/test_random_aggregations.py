@@ -1,6 +1,6 @@
 """Compares the estimates of random aggregations on random tables with exact scans.
 
-Run more seeds with `python -m tests.synopsis.test_random_aggregations FIRST_SEED SEED_COUNT`.
+Run more seeds with `python -m tests.model.test_random_aggregations FIRST_SEED SEED_COUNT`.
 """
 
 import sys
@@ -25,8 +25,8 @@ from draftmark.sql.aggregation import (
 )
 from draftmark.storage_types import StorageType
 from tests.model.model_helpers import assert_groups_close, compute_truth, list_groups
+from tests.model.model_sets import STATE_NAMES, build_model_set
 from tests.model.test_random_schemas import check_estimates, draw_aggregation, draw_condition, draw_table
-from tests.synopsis.model_sets import STATE_NAMES, build_model_set
 
 SEEDS = range(24)
 QUERY_COUNT = 20

@@ -13,8 +13,8 @@ from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.table import fit_table
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TimeBucketKey
 from draftmark.sql.arrays import convert_to_numpy
+from tests.model.fitting_tables import START_US, create_table, draw_columns
 from tests.model.model_helpers import HOUR_US, assert_groups_close, list_groups
-from tests.synopsis.fitting_tables import START_US, create_table, draw_columns
 
 COPY_LIMITS = (0, 300, 1 << 30)
 

@@ -23,7 +23,7 @@ from draftmark.sql.aggregation import (
     TimeFieldKey,
 )
 from tests.model.model_helpers import HOUR_US, START_US, compute_truth, draw_zipf, encode_text, infer_table, list_groups
-from tests.synopsis.model_sets import build_model_set
+from tests.model.model_sets import build_model_set
 
 ROW_COUNT = 200_000
 DRAW_COUNT = 100

@@ -1,6 +1,7 @@
 """Disjunctions, groupings without a stratum set, expressions, distributions and top groups, through SQL."""
 
-from functools import cache
+from dataclasses import replace
+from functools import cache, lru_cache, partial
 
 import msgspec
 import numpy as np
@@ -19,25 +20,25 @@ from draftmark.schema import Column
 from draftmark.sql.aggregation import TopGroups
 from tests.model.awkward_tables import convert_hours
 from tests.model.local_table import LocalTable
-from tests.model.model_helpers import draw_zipf, encode_text, infer_table, list_groups, list_misses
-from tests.sql.harness import list_rows
-from tests.synopsis.model_sets import STATE_NAMES, build_model_set, build_table
+from tests.model.model_helpers import draw_zipf, encode_text, infer_table, list_groups
+from tests.model.model_sets import STATE_NAMES, build_model_set
+from tests.model.redraws import MISS_RATE, assert_mean_at_most
 
 ROW_COUNT = 400_000
 REDRAW_COUNT = 6
 STATEMENTS = [
-    "SUM(weight), carrier AS key_1 FROM events WHERE weight > 40 OR status = '1' GROUP BY 2",
+    "SUM(weight), carrier FROM events WHERE weight > 40 OR status = '1' GROUP BY 2",
     "COUNT(*) FROM events WHERE (lane = '0' AND weight < 30) OR (lane = '1' AND NOT pieces = 2)",
     "COUNT(*) FROM events WHERE pieces <> 0 AND weight / pieces > 9",
     "COUNT(*) FROM events WHERE pieces = 0 OR weight / pieces > 9",
     "COUNT(*) FROM events WHERE carrier <> 0 AND 12 / carrier > 2",
     "AVG(price) FROM events WHERE note LIKE '%7'",
     "COUNT(note) FROM events",
-    "SUM(price), lane AS key_1, carrier AS key_2 FROM events WHERE weight > 12 GROUP BY 2, 3",
-    "COUNT(*), carrier AS key_1, status AS key_2, pieces AS key_3 FROM events WHERE pieces < 2 GROUP BY 2, 3, 4",
-    "AVG(weight), floor(weight / 10) AS key_1 FROM events GROUP BY 2",
-    "COUNT(*), done::date AS key_1, pieces % 2 AS key_2 FROM events GROUP BY 2, 3",
-    "SUM(price * (1 - discount)), carrier AS key_1 FROM events GROUP BY 2",
+    "SUM(price), lane, carrier FROM events WHERE weight > 12 GROUP BY 2, 3",
+    "COUNT(*), carrier, status, pieces FROM events WHERE pieces < 2 GROUP BY 2, 3, 4",
+    "AVG(weight), floor(weight / 10) FROM events GROUP BY 2",
+    "COUNT(*), done::date, pieces % 2 FROM events GROUP BY 2, 3",
+    "SUM(price * (1 - discount)), carrier FROM events GROUP BY 2",
     "AVG(weight / pieces) FROM events WHERE pieces > 0",
     "AVG(weight / NULLIF(discount, 0)) FROM events",
     "SUM(abs(weight - 30) * CASE WHEN status = '0' THEN pieces ELSE 1 END) FROM events",
@@ -46,10 +47,10 @@ STATEMENTS = [
     "AVG(extract(epoch FROM done - ts)) FROM events",
     "AVG(extract(hour FROM done)) FROM events",
     "SUM(carrier) FROM events WHERE weight > 20",
-    "STDDEV(discount), carrier AS key_1 FROM events GROUP BY 2",
-    "percentile_cont(0.9) WITHIN GROUP (ORDER BY price), carrier AS key_1 FROM events GROUP BY 2",
+    "STDDEV(discount), carrier FROM events GROUP BY 2",
+    "percentile_cont(0.9) WITHIN GROUP (ORDER BY price), carrier FROM events GROUP BY 2",
     "percentile_disc(0.2) WITHIN GROUP (ORDER BY weight DESC) FROM events",
-    "MAX(discount * pieces), status AS key_1 FROM events GROUP BY 2",
+    "MAX(discount * pieces), status FROM events GROUP BY 2",
     "COUNT(DISTINCT status) FROM events WHERE weight > 20",
 ]
 
@@ -75,54 +76,42 @@ def generate_table():
     return infer_table(columns, "lane", "carrier")
 
 
-@cache
+@lru_cache(32)
 def get_table(state, seed=0):
     schema, rows = infer_table({"carrier": np.arange(10), "fee": 1 + np.arange(10) / 10})
     fees = SmallTable(msgspec.structs.replace(schema, name="fees"), rows)
-    return build_table(*generate_table(), state, fees, seed=seed)
-
-
-def compare_answers(table, sql, exact_answer=None):
-    """Return [(truth, estimate, low, high), cell]. `sql` selects one aggregate, and then its group keys."""
-    key_count = sql.count(" AS key_")
-    actual, expected = (
-        {tuple(row[3 : 3 + key_count]): row[:3] for row in list_rows(answer.table)}
-        for answer in (table.answer_from_models(sql), exact_answer or table.answer_from_rows(sql))
-    )
-    return np.array([[row[0], *actual[key]] for key, row in expected.items() if row[0] is not None], float).T
-
-
-def count_misses(cells):
-    truth, _, low, high = cells
-    return np.sum((truth < low - 1e-9 * np.abs(truth)) | (truth > high + 1e-9 * np.abs(truth)))
+    return LocalTable.build_in_state(state, *generate_table(), fees, seed=seed)
 
 
 def measure_narrowest_cell(cells):
-    truth, _, low, high = cells[:, cells[0] != 0]
-    return np.nanmin((high - low) / np.abs(2 * truth))
+    return min(cell.relative_half_width for cell in cells if cell.expected and cell.low is not None)
 
 
-def assert_covered(cells, max_half_width, max_miss_count=None):
+def assert_covered(table, sql, max_half_width):
     """`max_half_width` is relative, and applies to the narrowest cell."""
-    assert count_misses(cells) <= (max_miss_count or 0.05 * cells.shape[1]), cells
-    assert measure_narrowest_cell(cells) <= max_half_width, cells
+    table.assert_coverage(sql)
+    assert measure_narrowest_cell(table.list_cells(sql)) <= max_half_width
 
 
 @pytest.mark.parametrize("sql", STATEMENTS)
 def test_answers_cover_over_redraws_and_large_groups_are_narrow(sql):
     """One sample can miss in a whole query, so each state has several."""
-    tables = [get_table(state, seed) for state in STATE_NAMES for seed in range(REDRAW_COUNT)]
-    expected = tables[0].answer_from_rows(f"SELECT {sql}")
-    all_cells = [compare_answers(table, f"SELECT {sql}", expected) for table in tables]
-    # At the stated rate, more than 4 misses among 24 single cells have a probability below 1%.
-    assert_covered(np.hstack(all_cells), 0.1, 4 if all_cells[0].shape[1] == 1 else None)
-    assert all(measure_narrowest_cell(cells) <= 0.1 for cells in all_cells)
+
+    def measure_draw(draw):
+        all_cells = [
+            replace(get_table("settled"), model_set=get_table(state, draw).model_set).list_cells(f"SELECT {sql}")
+            for state in STATE_NAMES
+        ]
+        assert all(measure_narrowest_cell(cells) <= 0.1 for cells in all_cells)
+        return np.mean([cell.miss_distance > 0 for cells in all_cells for cell in cells])
+
+    assert_mean_at_most(MISS_RATE, measure_draw, REDRAW_COUNT)
 
 
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT COUNT(*), pieces AS key_1 FROM events GROUP BY 2",
+        "SELECT COUNT(*), pieces FROM events GROUP BY 2",
         "SELECT COUNT(*) FROM events WHERE upper(status) = '1' OR status LIKE '3%'",
         "SELECT MAX(weight) FROM events",
         "SELECT MIN(customer_id) + 1 FROM events",
@@ -130,8 +119,7 @@ def test_answers_cover_over_redraws_and_large_groups_are_narrow(sql):
     ],
 )
 def test_settled_grids_answer_exactly(sql):
-    assert_covered(cells := compare_answers(get_table("settled"), sql), 0)
-    assert (cells[2] == cells[3]).all()
+    assert all(cell.low == cell.high and not cell.miss_distance for cell in get_table("settled").list_cells(sql))
 
 
 @pytest.mark.parametrize(
@@ -154,7 +142,9 @@ def test_aggregate_without_a_bound_needs_exact(sql, message):
 def test_time_group_is_one_range_across_buckets_and_nights():
     random = np.random.default_rng(1)
     hours = 4 + 24 * random.integers(0, 28, 100_000) + random.uniform(8, 17, 100_000)
-    table = build_table(*infer_table({"ts": convert_hours(hours), "x": random.random(100_000)}), "streaming")
+    table = LocalTable.build_in_state(
+        "streaming", *infer_table({"ts": convert_hours(hours), "x": random.random(100_000)})
+    )
     view = TableView(table.schema, table.model_set.models)
     for condition, range_count in (("TRUE", 0), ("ts::date <> '2027-01-13'", 1)):
         sql = f"SELECT COUNT(*) FROM events WHERE {condition} GROUP BY date_trunc('week', ts)"
@@ -166,9 +156,10 @@ def test_time_group_is_one_range_across_buckets_and_nights():
 
 @pytest.mark.parametrize("value", ["(weight > 9)::int", "CASE WHEN weight > 9 THEN 1.0 ELSE 0.0 END"])
 def test_average_of_zeros_and_ones_stays_between_them(value):
-    sql = f"SELECT AVG({value}), lane AS key_1 FROM events WHERE pieces > 2 GROUP BY 2"
-    assert_covered(cells := compare_answers(get_table("streaming"), sql), 0.2)
-    assert np.nanmin(cells) >= 0 and np.nanmax(cells) <= 1
+    sql = f"SELECT AVG({value}), lane FROM events WHERE pieces > 2 GROUP BY 2"
+    assert_covered(get_table("streaming"), sql, 0.2)
+    values = np.array([cell[-3:] for cell in get_table("streaming").list_cells(sql)], float)
+    assert np.nanmin(values) >= 0 and np.nanmax(values) <= 1
 
 
 @pytest.mark.parametrize("state", ["settled", "many_hosts"])
@@ -186,8 +177,8 @@ def test_pruning_keeps_every_group_that_reaches_a_leader(state, ranked, keys):
 
 @pytest.mark.parametrize("state", ["settled", "streaming"])
 def test_top_values_of_an_identifier(state):
-    sql = "SELECT SUM(weight), customer_id AS key_1 FROM events GROUP BY 2 ORDER BY 1 DESC LIMIT 3"
-    assert_covered(compare_answers(get_table(state), sql), 0.1)
+    sql = "SELECT SUM(weight), customer_id FROM events GROUP BY 2 ORDER BY 1 DESC LIMIT 3"
+    assert_covered(get_table(state), sql, 0.1)
     with pytest.raises(DraftmarkError, match="too many distinct values"):
         get_table(state).answer_from_models(sql.replace("GROUP BY", "WHERE customer_id > 1000000 GROUP BY"))
 
@@ -204,8 +195,7 @@ def test_batches_list_the_same_groups_within_less_memory(monkeypatch):
     with QueryBudget(""):
         assert list_groups(table.model_set.estimate_groups(aggregation, 0.95)).keys() == expected.keys()
     assert max(sizes) < 500 * len(expected)
-    misses, cell_count = list_misses(table.model_set, table.rows, aggregation)
-    assert len(misses) <= 0.05 * cell_count
+    table.assert_miss_share(aggregation)
 
 
 def test_explanation_names_the_strata_and_the_widths():
@@ -224,20 +214,23 @@ def test_added_dropped_and_regrouped_columns():
     old_rows = pa.table(
         [*rows[:50_000].columns[:4], *(pa.nulls(50_000, f.type) for f in list(rows.schema)[4:])], rows.schema.names
     )
-    models = build_model_set(old_schema, old_rows.select(range(4)), "settled").models
-    models += build_model_set(schema, rows[50_000:150_000], "streaming").models
+    parts = (old_schema, old_rows.select(range(4)), "settled"), (schema, rows[50_000:150_000], "streaming")
     dropped = [msgspec.structs.replace(each, is_dropped=each.name == "done") for each in schema.columns]
     schema = msgspec.structs.replace(schema, columns=(*dropped, Column("extra", schema.columns[-1].type)))
     rows = pa.concat_tables([old_rows, rows[50_000:150_000]]).append_column("extra", pa.nulls(150_000, pa.float64()))
-    table = LocalTable(schema, rows, ModelSet(schema, models))
+
+    def fit_models(schema, draw):
+        return ModelSet(schema, [model for part in parts for model in build_model_set(*part, draw).models])
+
+    table = LocalTable.fit(schema, rows, partial(fit_models, schema))
     for sql in (
-        "COUNT(*), status AS key_1, pieces AS key_2 FROM events WHERE extra IS NULL GROUP BY 2, 3",
+        "COUNT(*), status, pieces FROM events WHERE extra IS NULL GROUP BY 2, 3",
         "SUM(COALESCE(weight * pieces, extra, carrier)) FROM events WHERE status IS NULL OR weight > 9",
-        "AVG(weight), carrier AS key_1 FROM events GROUP BY 2",
+        "AVG(weight), carrier FROM events GROUP BY 2",
     ):
-        assert_covered(compare_answers(table, f"SELECT {sql}"), 0.1)
-    table.model_set = ModelSet(schema.replace_group_columns(("lane", "pieces")), models)
-    assert_covered(compare_answers(table, "SELECT SUM(weight), lane AS key_1 FROM events GROUP BY 2"), 0.01)
+        assert_covered(table, f"SELECT {sql}", 0.1)
+    table = LocalTable.fit(schema, rows, partial(fit_models, schema.replace_group_columns(("lane", "pieces"))))
+    assert_covered(table, "SELECT SUM(weight), lane FROM events GROUP BY 2", 0.01)
     for name in ("carrier", "pieces"):
         with pytest.raises(DraftmarkError, match="other group columns"):
             table.answer_from_models(f"SELECT COUNT(*) FROM events GROUP BY {name}")

@@ -12,8 +12,8 @@ from draftmark.model.fitting.planning import create_counting_plan
 from draftmark.model.fitting.resolutions import Budget
 from draftmark.model.fitting.sampling import compute_expected_count
 from draftmark.model.fitting.time_buckets import HOUR
-from tests.synopsis.fitting_tables import SETTINGS, TABLES, convert_times, create_table, draw_columns, plan_rows
-from tests.synopsis.synopsis_checks import check_synopsis
+from tests.model.fitting_tables import SETTINGS, TABLES, convert_times, create_table, draw_columns, plan_rows
+from tests.model.synopsis_checks import check_synopsis
 
 
 class StoredRows:

@@ -12,9 +12,8 @@ from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import subtract_synopsis
 from draftmark.sql.binding.literals import MAX_TIMESTAMP_US
+from tests.model.fitting_tables import plan_rows
 from tests.model.local_table import LocalTable, create_rows
-from tests.synopsis.fitting_tables import plan_rows
-from tests.synopsis.model_sets import build_table
 
 ROW_COUNT = 100_000
 
@@ -58,7 +57,7 @@ def test_sums_hold_after_the_deletion_of_large_values(type_name, sentinel):
 @cache
 def build_equal_lanes(seed):
     rows = generate_rows("FLOAT8", np.random.default_rng(0).lognormal(size=400_000), lane_count=500)
-    return build_table(*rows, "settled", seed=seed)
+    return LocalTable.build_in_state("settled", *rows, seed=seed)
 
 
 @cache
@@ -109,19 +108,19 @@ def test_count_of_groups_beside_a_threshold_is_covered(operator, expected):
 def test_maximum_can_be_the_last_timestamp():
     values = np.arange(ROW_COUNT) * 10**6
     values[::10] = MAX_TIMESTAMP_US
-    table = build_table(*generate_rows("TIMESTAMP", values), "settled")
+    table = LocalTable.build_in_state("settled", *generate_rows("TIMESTAMP", values))
     (row,) = table.answer_from_models("SELECT MAX(x) AS value FROM events WHERE y < 0.4").table.to_pylist()
     assert row["value_low"] <= row["value"] <= row["value_high"] == datetime.max
 
 
 def test_deviation_of_close_large_integers_is_covered():
     values = 2**60 + np.random.default_rng(0).integers(0, 100, ROW_COUNT)
-    table = build_table(*generate_rows("BIGINT", values), "settled")
+    table = LocalTable.build_in_state("settled", *generate_rows("BIGINT", values))
     assert all(list_coverage(table, "SELECT lane, STDDEV(x) AS value FROM events WHERE y < 0.4 GROUP BY 1"))
 
 
 @pytest.mark.parametrize("scale", [1e160, 1e-170])
 def test_sums_of_extreme_magnitudes_are_covered(scale):
     values = scale * np.random.default_rng(0).lognormal(size=ROW_COUNT)
-    table = build_table(*generate_rows("FLOAT8", values, lane_count=40), "settled")
+    table = LocalTable.build_in_state("settled", *generate_rows("FLOAT8", values, lane_count=40))
     assert np.mean(list_coverage(table, "SELECT lane, SUM(x) AS value FROM events WHERE y < 0.37 GROUP BY 1")) >= 0.9

@@ -8,8 +8,8 @@ from draftmark.model.fitting.coarsening import coarsen_grids
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import attach_sample, merge_synopses, subtract_synopsis
 from draftmark.model.fitting.planning import create_delta_plan
-from tests.synopsis.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, plan_rows, split_rows
-from tests.synopsis.synopsis_checks import check_synopsis
+from tests.model.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, plan_rows, split_rows
+from tests.model.synopsis_checks import check_synopsis
 
 
 def list_grids(synopsis):

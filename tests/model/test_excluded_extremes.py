@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from tests.model.awkward_tables import convert_hours
+from tests.model.local_table import LocalTable
 from tests.model.model_helpers import encode_text, infer_table
-from tests.synopsis.model_sets import build_table
-from tests.synopsis.test_general_sql import assert_covered, compare_answers
+from tests.model.test_general_sql import assert_covered, measure_narrowest_cell
 
 ROW_COUNT = 2_000_000
 
@@ -19,7 +19,7 @@ def build_lanes(random, costs):
         "cost": costs,
     }
     columns |= {f"measure_{index}": random.gamma(9, 10, ROW_COUNT) for index in range(6)}
-    return build_table(*infer_table(columns, "lane", "carrier"), "settled")
+    return LocalTable.build_in_state("settled", *infer_table(columns, "lane", "carrier"))
 
 
 def draw_placeholders_and_refunds(random):
@@ -41,9 +41,10 @@ def test_totals_by_lane_cover(draw_costs):
     table = build_lanes(random, costs)
     for function in ("SUM", "AVG"):
         source = f"FROM events WHERE {condition}"
-        assert_covered(compare_answers(table, f"SELECT {function}(cost), lane AS key_1 {source} GROUP BY 2"), 0.05)
+        assert_covered(table, f"SELECT {function}(cost), lane {source} GROUP BY 2", 0.05)
         statements = [f"SELECT {function}(cost) {source} AND lane = {lane}" for lane in range(1, 61)]
-        assert_covered(np.hstack([compare_answers(table, sql) for sql in statements]), 0.05)
+        table.assert_coverage(*statements)
+        assert measure_narrowest_cell(table.list_cells(*statements)) <= 0.05
 
 
 def test_daily_averages_without_the_timeouts_cover():
@@ -56,5 +57,5 @@ def test_daily_averages_without_the_timeouts_cover():
         "status": encode_text(is_timeout.astype(int)),
         "latency": np.where(is_timeout, 5000, random.lognormal(3, 0.5, ROW_COUNT)),
     }
-    sql = "SELECT AVG(latency), date_trunc('day', ts) AS key_1 FROM events WHERE code < 500 GROUP BY 2"
-    assert_covered(compare_answers(build_table(*infer_table(columns, "lane"), "settled"), sql), 0.05)
+    sql = "SELECT AVG(latency), date_trunc('day', ts) FROM events WHERE code < 500 GROUP BY 2"
+    assert_covered(LocalTable.build_in_state("settled", *infer_table(columns, "lane")), sql, 0.05)
