@@ -67,7 +67,7 @@ def build_identical_lanes(seed):
     order = np.random.default_rng(0).permutation(400_000)
     values = (np.arange(400_000) * 10**6, order % 500, 0.5 + order // 500 % 2, 0.25 + order // 1000 % 2 / 2)
     rows = pa.table(list(values), names=schema.to_arrow().names).cast(schema.to_arrow())
-    return build_table(schema, rows, "settled", seed=seed)
+    return LocalTable.build_in_state("settled", schema, rows, seed=seed)
 
 
 LANE_COUNTS = "SELECT lane, COUNT(*) AS value FROM events WHERE x > 1 AND y < 0.5 GROUP BY 1"
