@@ -12,14 +12,14 @@ import msgspec
 
 from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model import container
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import Buffer, FileReference
 
 VIEW_KEY = records.VIEW_KEY
 # The ViewRecord that the controller continues from while a rebuilt coordinator has no published view.
 RECOVERY_VIEW_KEY = "recovery_view"
-FORMAT_VERSION = 2  # Format 1 is a subset. Its readers must refuse this one, or they would drop fields.
+FORMAT_VERSION = 3
+MODEL_FORMAT_VERSION = 6  # Of model files and plan files.
 GRACE_PERIOD_S = 60.0  # Rows stay on disk for at least this long after the last view that covers them.
 
 
@@ -89,10 +89,14 @@ class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
     format_version: int = 1  # Of the file. The records of version 0.2.0 lack this field.
     key_sketch: bytes = b""  # See `key_limit`.
     origin: WindowOrigin | None = None  # Of a window that can be extended.
+    plan: FileReference | None = None  # The plan file under which `file` decodes. None if `file` is self-contained.
 
     @property
     def needs_rebuild(self) -> bool:
-        return self.file is None or not self.file.holders
+        return self.file is None or not all(file.holders for file in self.list_files())
+
+    def list_files(self) -> list[FileReference]:
+        return [file for file in (self.file, self.plan) if file]
 
 
 class JobRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -129,6 +133,7 @@ class Expiry(msgspec.Struct, frozen=True, array_like=True):
 class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelRecord, ...] = ()  # In tick order. Each row after `retained_tick` is in exactly one.
     upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
+    plan: FileReference | None = None  # The plan file for new rows.
     retained_tick: int = 0
     expiries: tuple[Expiry, ...] = ()  # In tick order: those in their grace period, and the one before them.
     optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
@@ -158,7 +163,10 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def iterate_files(self) -> Iterator[FileReference]:
         for version in self.list_versions():
-            yield from (model.file for model in version.models + version.upcoming_models if model.file)
+            if version.plan:
+                yield version.plan
+            for model in version.models + version.upcoming_models:
+                yield from model.list_files()
 
     def get_model_schema(self, schema: TableSchema) -> TableSchema:
         """Return the schema with which the view's models are built and queried, and its rows are read."""
@@ -197,14 +205,18 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     def replace_files(self, files: Mapping[str, FileReference]) -> "TableView":
         """Update the holders of the files whose digests are in `files`."""
 
+        def update_file(file: FileReference | None) -> FileReference | None:
+            return file and files.get(file.digest, file)
+
         def update(models: tuple[ModelRecord, ...]) -> tuple[ModelRecord, ...]:
             return tuple(
-                msgspec.structs.replace(model, file=model.file and files.get(model.file.digest, model.file))
+                msgspec.structs.replace(model, file=update_file(model.file), plan=update_file(model.plan))
                 for model in models
             )
 
         return msgspec.structs.replace(
             self,
+            plan=update_file(self.plan),
             models=update(self.models),
             upcoming_models=update(self.upcoming_models),
             successor=self.successor and self.successor.replace_files(files),
@@ -322,4 +334,4 @@ def decode_manifest(content: Buffer) -> Manifest:
 
 
 def _has_other_format(model: ModelRecord) -> bool:
-    return model.file is not None and model.format_version != container.FORMAT_VERSION
+    return model.file is not None and model.format_version != MODEL_FORMAT_VERSION
