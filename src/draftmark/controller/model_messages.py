@@ -1,40 +1,25 @@
-"""The calls that build models, and the call with which gateways follow the controller."""
+"""The controller's calls that build plans and model files, and the call with which gateways follow the controller.
+
+Any node can run any job, as its *merger*: it collects reports from one replica of each shard, and stores the resulting
+file on several nodes. A job keeps no state that another one needs, so a failed job is simply repeated, on any node. A
+model file decodes only under its plan, so a manifest that lists the file must keep the plan's file, too.
+"""
 
 from enum import StrEnum
 
 import msgspec
 
-from draftmark.controller.view import ModelKind, ModelRecord, RowRange
-from draftmark.model.compact_delta import ReferenceOffer
+from draftmark.controller.view import RowRange
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
+MODEL_FORMAT_VERSION = 6  # Of the model files and plan files that nodes build.
 MIN_LARGE_VALUE_COUNT = 500_000
-_MAX_SMALL_JOB_ROW_COUNT = 1_000_000
 MAX_SPREAD_HOST_COUNT = 64  # Up to this many hosts, spreading the work matters more than fewer reports.
+_MAX_SMALL_JOB_ROW_COUNT = 1_000_000
 
-
-class ShardRows(msgspec.Struct, frozen=True):
-    shard_id: int
-    schema: TableSchema
-    after_tick: int
-    through_tick: int
-
-
-class CountRowsRequest(msgspec.Struct, frozen=True):
-    shard_id: int
-    schemas: dict[str, TableSchema]  # By table id.
-    ranges: list[tuple[str, int, int]]  # (table_id, after_tick, through_tick)
-    task_id: str = ""  # Empty for a call with a timeout instead of heartbeats.
-
-
-class DeltaRequest(msgspec.Struct, frozen=True):
-    task_id: str  # For CANCEL_DELTA. Retries and hedges to other replicas share it.
-    shard_rows: tuple[ShardRows, ...]  # Of replicas on the node that receives the request.
-    sample_rate: float
-    is_large: bool
-    offer: ReferenceOffer | None = None  # If given, the delta is a compact one.
+TimeLimits = tuple[int, int]  # Inclusive limits of the time column's stored values. No row need attain them.
 
 
 class TrainingQueue(StrEnum):
@@ -46,68 +31,97 @@ class TrainingQueue(StrEnum):
     HISTORY = "history"
 
 
-class RowSource(msgspec.Struct, frozen=True):
-    node_id: str
-    rows: ShardRows
+class ModelFile(msgspec.Struct, frozen=True):
+    file: FileReference
+    plan: FileReference | None  # None for a self-contained file.
 
 
-class SendRowsRequest(msgspec.Struct, frozen=True):
-    """The task's output is one Arrow stream per chunk of rows."""
+class BuildPlan(msgspec.Struct, frozen=True, tag=True):
+    """Draw a pilot sample from the request's `rows`, and make a plan. The result has `window_row_count`.
 
-    task_id: str
-    output_address: str
-    rows: ShardRows
+    A streaming plan is for deltas and windows until it expires; `rows` should be all of the table's, or its newest. A
+    settled plan is only for windows of `rows` themselves: for OPTIMIZE TABLE, or to rebuild many rows.
+    """
 
-
-class TrainPieceRequest(msgspec.Struct, frozen=True):
-    """The task's output is the summary or the report of all `sources` together; nothing if they have no rows."""
-
-    task_id: str
-    output_address: str
-    sources: tuple[RowSource, ...]  # On one host. The first is on the node that receives the request.
-    queue: TrainingQueue
-    message: bytes  # The request of the merger, for a summary or for a report.
-    retains_report: bool = False  # The node keeps the partitions of the report, and the output is a RetainedReport.
-    is_large: bool = False  # The task takes several times the bytes of a large window in memory.
-    is_small: bool = False  # The task has its own slots, so that it does not wait for another table's bulk load.
-    memory_bytes: int = 0  # The task's expected peak.
-    is_rebuild: bool = False  # See `BuildModelRequest`.
+    is_settled: bool = False
+    # Files of most of `rows`, of any kind and plan, with the same group columns. They tell the rows of each stratum.
+    # Without any, the shards count those, in the pass that draws the pilot sample.
+    counted_files: tuple[ModelFile, ...] = ()
+    previous_plan: FileReference | None = None  # Its structure is kept if it still fits.
+    window_count: int = 1  # Of a settled plan: the expected number of files.
 
 
-class ExtensionBase(msgspec.Struct, frozen=True):
-    """The window before a job's rows. If the merger can add them to it, the result has the rows of both."""
+class BuildDelta(msgspec.Struct, frozen=True, tag=True):
+    """Fit a lossless file with a new sample and few totals, at once and at normal priority: a tick waits for it."""
 
-    rows: RowRange
-    digest: str
-    origin_row_count: int
-    max_bytes: int  # Of the extended window.
+    plan: FileReference | None
+
+
+class BuildWindow(msgspec.Struct, frozen=True, tag=True):
+    """Fit the grids of `plan`, with the sample of `deltas`, which have exactly the request's rows.
+
+    The deltas may have other plans and fewer columns. Without `deltas`, or if one has no plan, a new sample is drawn.
+    """
+
+    plan: FileReference
+    deltas: tuple[ModelFile, ...] = ()
+
+
+class AddFiles(msgspec.Struct, frozen=True, tag=True):
+    """Add `inputs`, which have exactly the request's rows, without reading a row. One input is only reduced.
+
+    The inputs are all deltas or all windows. The result has the plan of the last input that has one. It has the lowest
+    resolution and sampling rate of any input, so windows of different plans may lose their bins.
+    """
+
+    inputs: tuple[ModelFile, ...]
+    is_delta: bool
+
+
+class SubtractRows(msgspec.Struct, frozen=True, tag=True):
+    """Remove from `base` the rows of the deletions in (`deletion_count`, `schema.deletion_count`].
+
+    The request's `rows` are those of `base`, with the positive `row_count` that remains. The result keeps the plan.
+    Until it is built, the shards must not purge those deletions. The rows are fitted again instead if the sample cannot
+    tell which are deleted: if a condition is on a long text, or a tombstone's `through_tick` is inside `rows`. So do
+    not join files across that tick while the deletion is pending.
+    """
+
+    base: ModelFile
+    is_delta: bool
+    deletion_count: int  # The deletions that `base` omits already.
+
+
+Job = BuildPlan | BuildDelta | BuildWindow | AddFiles | SubtractRows
+
+
+class ShardRows(msgspec.Struct, frozen=True):
+    shard_id: int
+    schema: TableSchema
+    after_tick: int
+    through_tick: int
 
 
 class BuildModelRequest(msgspec.Struct, frozen=True):
-    schema: TableSchema
-    parts: tuple[RowRange, ...]
-    kind: ModelKind
-    max_bytes: int | None  # None for a model of points: a delta, or a window that keeps every row.
+    """A job's plans and files must have the `group_columns` of `schema`. They may lack its newest columns."""
+
+    schema: TableSchema  # From `TableView.get_model_schema`.
+    rows: RowRange  # The job fails with INTERNAL unless a model file has exactly `rows.row_count`.
     shard_ids: tuple[int, ...]
-    queue: TrainingQueue
-    delta_files: tuple[FileReference, ...] = ()  # If given, the model is their concatenation and no rows are read.
-    memory_share: float = 1.0  # Of the memory that the merger would use otherwise.
-    task_id: str = ""
-    base: ExtensionBase | None = None
-    avoided_node_ids: frozenset[str] = frozenset()  # They have no memory or CPU time to spare for reports.
+    job: Job
+    table_row_count: int  # Of the whole table, with `rows`. It sets the sampling rate, and when a plan expires.
+    queue: TrainingQueue = TrainingQueue.URGENT
+    # If given, the sample is thinned and the grids are coarsened until the file is expected to have this size. Each key
+    # keeps one entry regardless. For a plan, it is the limit of all files of a table with `table_row_count` rows.
+    max_bytes: int | None = None
+    task_id: str = ""  # For RENEW_TASK.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
-    backlog_s: float = 0.0  # For a new delta, the age of the table's oldest one.
-    key_count: int = 0  # Estimated from the models that the window replaces or extends.
-    has_unknown_keys: bool = False  # One of those models has no file, so `key_count` omits its keys.
-    is_rebuild: bool = False  # It can take minutes, so the first-level jobs of its `queue` do not wait for its memory.
+    avoided_node_ids: frozenset[str] = frozenset()  # They have no memory or CPU time to spare for reports.
+    key_count: int = 0  # The estimated values of the group columns in `rows`, for the memory budget.
 
     @property
     def row_count(self) -> int:
-        return sum(part.row_count for part in self.parts)
-
-    @property
-    def rows(self) -> RowRange:
-        return RowRange(self.parts[0].start, self.parts[-1].end, self.row_count)
+        return self.rows.row_count
 
     @property
     def is_large(self) -> bool:
@@ -116,40 +130,36 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
 
     @property
     def is_small_job(self) -> bool:
-        """Training on so few rows takes mostly fixed costs, which hold the GIL."""
+        """Fitting so few rows takes mostly fixed costs, which hold the GIL."""
         return self.row_count <= _MAX_SMALL_JOB_ROW_COUNT
 
     def list_shard_rows(self) -> list[ShardRows]:
+        start, end = self.rows.start, self.rows.end
         return [
-            ShardRows(shard_id, self.schema, part.start.get_tick(shard_id), part.end.get_tick(shard_id))
-            for part in self.parts
-            for shard_id in filter(part.spans_shard, self.shard_ids)
+            ShardRows(shard_id, self.schema, start.get_tick(shard_id), end.get_tick(shard_id))
+            for shard_id in filter(self.rows.spans_shard, self.shard_ids)
         ]
 
 
-class RetainedReport(msgspec.Struct, frozen=True):
-    report_id: str
-    sources: tuple[RowSource, ...]
+class BuildResult(msgspec.Struct, frozen=True):
+    file: FileReference  # Of a BuildPlan, the plan's file.
+    plan: FileReference | None = None  # For `ModelRecord.plan`. It is one of the request's references.
+    key_sketch: bytes = b""  # See `key_limit`.
+    time_limits: TimeLimits | None = None  # None without a time column.
+    # Of a BuildWindow: the table has outgrown the streaming plan, has gained a column, or its times have left its
+    # ranges. An expired plan costs width, never coverage, so it stays in use until the next one is built.
+    is_plan_expired: bool = False
+    # Of a BuildPlan. A window should close at `window_row_count` rows. A file of more than `max_window_row_count` rows
+    # gets a lower sampling rate, which bounds the nodes' memory, so settled and added windows should stay below that.
+    window_row_count: int = 0
+    max_window_row_count: int = 0
 
-    @property
-    def node_id(self) -> str:
-        return self.sources[0].node_id
 
-
-class ReadPartitionRequest(msgspec.Struct, frozen=True):
-    report_id: str
-    partition: int | None  # With None, the call only checks that the node has the report.
-
-
-class CombineReportsRequest(msgspec.Struct, frozen=True):
-    """The task's output is the sum of one partition of `reports`."""
-
-    task_id: str
-    output_address: str
-    reports: list[tuple[str, str]]  # (node_id, report_id)
-    partition: int
-    queue: TrainingQueue
-    message: bytes  # The request of the merger for a report.
+class CountRowsRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    schemas: dict[str, TableSchema]  # By table id.
+    ranges: list[tuple[str, int, int]]  # (table_id, after_tick, through_tick)
+    task_id: str = ""  # Empty for a call with a timeout instead of heartbeats.
 
 
 class TaskHeartbeat(msgspec.Struct, frozen=True):
@@ -179,14 +189,9 @@ class ControllerReport(msgspec.Struct, frozen=True):
 
 
 COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])
-BUILD_DELTA = Method("build_delta_v3", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
-CANCEL_DELTA = Method("cancel_delta", str, Empty, "training")
-SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
-TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
-READ_PARTITION = Method("read_report_partition", ReadPartitionRequest, bytes, "training")
-RELEASE_REPORT = Method("release_report", str, Empty)
-COMBINE_REPORTS = Method("combine_reports", CombineReportsRequest, Empty, "training")
-BUILD_MODEL = Method("build_model_v4", BuildModelRequest, ModelRecord, "training")
+# For each range, from the segments' statistics. None if it has no rows, or its table has no time column.
+FIND_TIME_LIMITS = Method("find_time_limits", CountRowsRequest, list[TimeLimits | None])
+BUILD_MODEL = Method("build_model_v5", BuildModelRequest, BuildResult, "training")
 CANCEL_JOB = Method("cancel_job", str, Empty)
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
 WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")
