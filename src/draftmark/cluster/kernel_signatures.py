@@ -15,8 +15,6 @@ import numpy as np
 from numba import types
 from numba.core.dispatcher import Dispatcher
 
-from draftmark.model.simd.structs import StructPointer
-
 SIGNATURES_FILE = Path(__file__).with_suffix(".json")
 
 
@@ -48,8 +46,6 @@ class SignatureTable(msgspec.Struct):
             entry = ["named_tuple", class_name, dict(zip(value.fields, map(self._encode_type, value), strict=True))]
         elif isinstance(value, types.Tuple | types.UniTuple):
             entry = ["tuple", list(map(self._encode_type, value))]
-        elif isinstance(value, StructPointer):
-            entry = ["pointer", self._encode_type(value.tuple_type)]
         elif isinstance(value, types.Literal):
             entry = ["literal", value.literal_value]
         else:
@@ -69,8 +65,6 @@ class SignatureTable(msgspec.Struct):
                 return types.BaseTuple.from_types(field_types, pkgutil.resolve_name(class_name))
             case ["tuple", items]:
                 return types.BaseTuple.from_types(list(map(self._decode_type, items)))
-            case ["pointer", item]:
-                return StructPointer(self._decode_type(item))
             case ["literal", value]:
                 return types.literal(value)
             case ["scalar", name] if hasattr(types, name):

@@ -25,7 +25,7 @@ from draftmark.cores import count_usable_cores
 from draftmark.kernel_cache import find_cache_directory
 
 _WARMUP_FUNCTIONS = (
-    "draftmark.model.warmup:compile_kernels",
+    "draftmark.model.warmup:compile_model_kernels",
     "draftmark.ingest.warmup:compile_ingest_kernels",
     "draftmark.scan.kernels:compile_scan_kernels",
     "draftmark.protocols.http.json_rows:compile_json_kernel",

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import mmap
 import random
 import time
 import weakref
@@ -11,14 +10,13 @@ from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-import numpy as np
-
 from draftmark.controller.view import decode_manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.served_view import LoadedManifest, TableModels
-from draftmark.model.base_model import Model
-from draftmark.model.model_set import open_model
+from draftmark.model.coding.synopsis_format import decode_synopsis
+from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.fitting.messages import decode_plan
 from draftmark.schema import TableSchema
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_files import FileReference, ModelFileStore
@@ -70,7 +68,7 @@ class ModelCache:
         self._context = context
         self._handle_table_load = handle_table_load
         self._store = ModelFileStore(context.gateway_config.cache_directory / "models", is_durable=False)
-        self._models: dict[str, Model] = {}
+        self._models: dict[str, StoredSynopsis | None] = {}
         self._loads: dict[str, asyncio.Task[None]] = {}
         self._failed_digests: set[str] = set()
         self._latest_tables: dict[str, TableModels] = {}
@@ -101,9 +99,11 @@ class ModelCache:
                 continue
             files = [model.file for model in view.models if model.file]
             digests = tuple(file.digest for file in files)
-            for file in view.iterate_files():
-                if file.digest not in self._models and file.digest not in self._loads:
-                    self._loads[file.digest] = asyncio.create_task(self._load_model(file))
+            for record in (
+                each for version in view.list_versions() for each in version.models + version.upcoming_models
+            ):
+                if (file := record.file) and file.digest not in self._models and file.digest not in self._loads:
+                    self._loads[file.digest] = asyncio.create_task(self._load_model(file, record.plan))
             if len(files) < len(view.models) or not self._failed_digests.isdisjoint(digests):
                 continue
             schema = view.get_model_schema(schemas[table_id]) if table_id in schemas else None
@@ -143,9 +143,9 @@ class ModelCache:
                     return
                 table = self._latest_tables.get(table_id)
                 if table is None or table.digests != digests:
-                    table = TableModels(digests, [self._models[digest] for digest in digests])
+                    table = TableModels(digests, [each for digest in digests if (each := self._models[digest])])
                 if schema is not None:
-                    executor = self._get_workers(sum(model.size_bytes for model in table.models)).executor
+                    executor = self._get_workers(sum(model.measure_resident_bytes() for model in table.models)).executor
                     try:
                         await asyncio.wrap_future(executor.submit(table.get_model_set, schema))
                     except Exception:
@@ -156,12 +156,13 @@ class ModelCache:
             loaded.loading_table_ids.remove(table_id)
             self._handle_table_load(loaded)
 
-    async def _load_model(self, reference: FileReference) -> None:
+    async def _load_model(self, reference: FileReference, plan: FileReference | None) -> None:
         workers = self._get_workers(reference.size_bytes)
         try:
             async with workers.download_slots:
                 content = await self._read_file(reference)
-            opening = workers.executor.submit(_open_resident_model, content)
+                plan_content = plan and await self._read_file(plan)
+            opening = workers.executor.submit(_open_model, content, plan_content)
             self._models[reference.digest] = await asyncio.wrap_future(opening)
             self._failed_digests.discard(reference.digest)
         except Exception as error:
@@ -212,10 +213,9 @@ class ModelCache:
         return content
 
 
-def _open_resident_model(content: memoryview) -> Model:
-    """Fault in the pages here, without the GIL, so that the first queries of the view do not."""
-    np.frombuffer(content, np.uint8)[:: mmap.PAGESIZE].max(initial=0)
-    return open_model(content)
+def _open_model(content: memoryview, plan: memoryview | None) -> StoredSynopsis | None:
+    synopsis = decode_synopsis(bytes(content), decode_plan(bytes(plan)).reference if plan else None)
+    return StoredSynopsis(synopsis) if synopsis.row_count else None
 
 
 def _collect_digests(manifests: Collection[LoadedManifest]) -> set[str]:

@@ -10,7 +10,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, BacklogEntry
 from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate

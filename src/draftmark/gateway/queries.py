@@ -25,7 +25,7 @@ from draftmark.gateway.select_driver import run_array_work, run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource, FallbackSource, ModelSource
 from draftmark.gateway.view_cache import ViewCache
-from draftmark.model.delta import choose_sample_rate
+from draftmark.model.fitting.settings import FittingSettings
 from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.execution.group_ids import request_group_ids
@@ -45,6 +45,7 @@ EXPLAIN_SCHEMA = pa.schema([("QUERY PLAN", pa.string())])
 NO_TABLE = TableSchema("", ())  # The schema of a query without FROM.
 
 _EXACT_TARGET = ErrorTarget(0.0)
+_MAX_EXACT_ROW_COUNT = FittingSettings().exact_row_count  # Mode auto answers such a small table exactly.
 _SHARD_PREFIX = "shard-"
 _PROBE_TIMEOUT_S = 2.0
 
@@ -159,7 +160,7 @@ class QueryRunner:
         scope = RowScope.from_view(view, schema)
         confidence = query.plan.adjust_confidence(request.confidence)
         target = ErrorTarget(request.max_error, request.max_absolute_error) if request.mode == "auto" else None
-        if target and choose_sample_rate(scope.row_count) == 1:  # Its models keep every row, but add them as floats.
+        if target and scope.row_count <= _MAX_EXACT_ROW_COUNT:
             target = _EXACT_TARGET
         source = ModelSource(
             self._engines,

@@ -17,7 +17,7 @@ from draftmark.gateway.scan_costs import SHARD_COST_S, ScanExtent, ScanLimits
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.ingest.writer import BatchWriter
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns, collect_input_columns, list_column_conjuncts, list_conjuncts
 from draftmark.scan.value_partitions import scan_in_partitions
 from draftmark.schema import TableSchema

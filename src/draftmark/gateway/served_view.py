@@ -6,8 +6,8 @@ from typing import Literal, NamedTuple
 from draftmark.controller.health import TrainingState, assess_training
 from draftmark.controller.view import AppliedDeletions, Expiry, Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.base_model import Model
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
+from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.schema import TableSchema
 
 _EMPTY_TABLE = TableView()
@@ -29,7 +29,7 @@ class TableStatistics(NamedTuple):
 class TableModels:
     """The opened models of one table. Successive views share this object while its files stay the same."""
 
-    def __init__(self, digests: tuple[str, ...], models: list[Model]) -> None:
+    def __init__(self, digests: tuple[str, ...], models: list[StoredSynopsis]) -> None:
         self.digests = digests
         self.models = models
         self._latest: tuple[TableSchema, ModelSet] | None = None
@@ -129,7 +129,7 @@ class ServedView:
         return self._get_table_view(schema).measure_backlog(self.tick - min_age_us)
 
     def measure_loaded_bytes(self) -> int:
-        return sum(model.size_bytes for table in self._loaded.tables.values() for model in table.models)
+        return sum(model.measure_resident_bytes() for table in self._loaded.tables.values() for model in table.models)
 
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         view = self._get_table_view(schema)
@@ -140,7 +140,7 @@ class ServedView:
         return TableStatistics(
             row_count=self.count_rows(schema),
             model_bytes=sum(record.file.size_bytes for record in records if record.file),
-            point_bytes=sum(model.point_bytes for model in table.models) if table else 0,
+            point_bytes=sum(len(model.rows.times) for model in table.models) if table else 0,
             window_count=len(records) - delta_count,
             delta_count=delta_count,
             rebuilding_row_count=view.rebuilding_row_count,

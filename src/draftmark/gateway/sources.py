@@ -19,7 +19,7 @@ from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import CpuLimitError, get_deadline
 from draftmark.scan.preview import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate, RowOrder
@@ -93,6 +93,8 @@ class ModelSource(_RefiningSource):
         query = ModelQuery(aggregation, self.view.get_model_set(schema), self.scope)
         widening = engines.auditor.get_widening(schema, aggregation)
         estimates = await self._estimate_or_scan(query, widening)
+        if adjusted := select_groups.adjust_for_selection(aggregation, estimates):
+            estimates = await self._estimate_or_scan(dataclasses.replace(query, aggregation=adjusted), widening)
         if self.job.is_background:
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         self.is_scan_preferred |= estimates.is_scan_preferred
