@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from draftmark.controller.model_messages import BuildModelRequest
-from draftmark.controller.remote_tasks import build_remote_model
+from draftmark.controller.remote_tasks import build_remote_model, create_model_record
 from draftmark.controller.view import ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -81,9 +81,9 @@ class DeltaScheduler:
             if ModelRecord(job.request.rows, ModelKind.DELTA, None) not in table.models:
                 job.task.cancel()  # A window has replaced it.
             elif job.task.done():
-                table = table.replace_models(job.get_model())
+                table = table.replace_models(table.refresh_plan(job.get_model()))
         if new_job is not None:
-            table = msgspec.structs.replace(table, models=(*table.models, new_job.get_model()))
+            table = msgspec.structs.replace(table, models=(*table.models, table.refresh_plan(new_job.get_model())))
             if not new_job.task.done():
                 logger.warning("the delta of table %s is late", new_job.request.schema.name)
                 new_job.task.add_done_callback(lambda _: self._expedite_tick())
@@ -145,7 +145,7 @@ class DeltaScheduler:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             if not build.done():
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, "a gateway has reported the node as silent")
-            return build.result()
+            return create_model_record(request, build.result(), ModelKind.DELTA)
         except DraftmarkError as error:
             logger.warning("%s built no delta of table %s: %s", node_id, request.schema.name, error)
             if error.retryable:

@@ -7,8 +7,9 @@ from collections import defaultdict
 from collections.abc import Awaitable, Collection, Sequence
 
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
-from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
-from draftmark.controller.view import Cut, Manifest, ModelKind, RowRange, TableView
+from draftmark.controller.model_budget import compute_table_limits
+from draftmark.controller.model_messages import BuildDelta, BuildModelRequest
+from draftmark.controller.view import Cut, Manifest, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, WRITE, CloseTickRequest, WriteRequest
@@ -26,13 +27,10 @@ RowCounts = dict[int, dict[str, int]]  # By shard id, then by table id.
 
 
 def _create_request(
-    schema: TableSchema, table: TableView, rows: RowRange, shard_ids: tuple[int, ...]
+    schema: TableSchema, table: TableView, rows: RowRange, shard_ids: tuple[int, ...], max_bytes: int | None
 ) -> BuildModelRequest:
-    ticks = (model.rows.end.tick for model in table.models if model.kind is ModelKind.DELTA)
-    backlog_s, schema = (rows.end.tick - next(ticks, rows.end.tick)) / 1e6, table.get_model_schema(schema)
-    return BuildModelRequest(
-        schema, (rows,), ModelKind.DELTA, None, shard_ids, TrainingQueue.URGENT, backlog_s=backlog_s
-    )
+    job, row_count = BuildDelta(table.get_plan_file()), table.row_count + rows.row_count
+    return BuildModelRequest(table.get_model_schema(schema), rows, shard_ids, job, row_count, max_bytes=max_bytes)
 
 
 class DeltaCollector:
@@ -102,11 +100,14 @@ class DeltaCollector:
         for shard_id, table_counts in row_counts.items():
             for table_id, row_count in table_counts.items():
                 counts_by_table[table_id][shard_id] = row_count
+        topology = self._context.topology
+        schemas = {schema.table_id: schema for schema in topology.tables.values()}
+        limits = compute_table_limits(topology.settings.model_budget_bytes, schemas, manifest)
         return [
-            _create_request(schema, version, RowRange(start, end, sum(counts.values())), tuple(counts))
-            for schema in self._context.topology.tables.values()
-            if (counts := counts_by_table.get(schema.table_id))
-            for version in manifest.tables.get(schema.table_id, TableView()).list_versions()[version_index:][:1]
+            _create_request(schema, version, RowRange(start, end, sum(counts.values())), tuple(counts), limits.get(key))
+            for key, schema in schemas.items()
+            if (counts := counts_by_table.get(key))
+            for version in manifest.tables.get(key, TableView()).list_versions()[version_index:][:1]
         ]
 
     def _get_lagging_tick(self, start: Cut, shard_id: int) -> int:

@@ -15,17 +15,13 @@ _MAX_ROW_LIMIT_S = 3600.0
 
 @dataclass
 class JobRetries:
-    """Each failure halves the merger's memory. From the second, it also halves the rows and doubles the delay."""
+    """From the second failure, each one halves the rows of a job and doubles the delay."""
 
     failure_count: int = 0
     last_error: str = ""
     retry_at_s: float = -math.inf
     _max_row_count: float = math.inf
     _row_limit_s: float = 0.0  # How long `_max_row_count` applies. Each split extends it.
-
-    @property
-    def memory_share(self) -> float:
-        return 0.5 ** min(self.failure_count, 3)
 
     @property
     def is_stuck(self) -> bool:

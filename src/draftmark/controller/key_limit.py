@@ -1,30 +1,30 @@
 """Estimates the keys of a table, and chooses the group columns that its models omit when there are too many.
 
-A key sketch has one HyperLogLog (Flajolet et al., 2007) for each group column. Combinations of values are not counted,
-since models omit them when there are too many. Memory follows the bytes of the keys, so a long text counts as several.
+A key sketch has one HyperLogLog for each group column. Combinations of values are not counted, since models omit them
+when there are too many. Memory follows the bytes of the keys, so a long text counts as several.
 """
 
-import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from datasketches import hll_sketch, hll_union
 
 from draftmark.controller.view import Coarsening, TableView
 from draftmark.ingest.hashing import hash_values
-from draftmark.model.keys import KeySet
 from draftmark.schema import TableSchema
 
 MAX_DEFAULT_KEY_COUNT = 8_000_000
 _HOST_BYTES_PER_KEY = 1500
-_DERIVED_BYTES_PER_KEY = 64  # In the arrays that a gateway derives from a table's windows.
-_MAX_BUDGET_BYTES_PER_KEY = 400  # Restoration assumes this size, so that the restored keys are not omitted again.
+_BUDGET_BYTES_PER_KEY = 400  # In the grids that a gateway holds.
 _MIN_TOTAL_KEY_LIMIT = 1_000_000  # A smaller model budget only lowers the resolution.
 _RESTORED_SHARE = 0.8  # Of the total limit. The margin exceeds the error of the estimates.
 _TEXT_BYTES_PER_KEY = 128  # The default limit then allows 1 GB of text, half of what one Arrow array holds.
 _MIN_SKETCHED_KEY_COUNT = 1000  # Smaller models cannot matter, and their sketches would only enlarge the manifest.
-_REGISTER_COUNT = 256  # Indexed by the low byte of a hash. The standard error is 6.5%.
+_REGISTER_BITS = 8  # The standard error is 6.5%.
+_SAMPLING_BITS = 3  # Each update of a sketch holds the GIL, so only the hashes with this many leading zeros get one.
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -32,22 +32,22 @@ def compute_default_key_limit(host_memory_bytes: int) -> int:
     return min(MAX_DEFAULT_KEY_COUNT, host_memory_bytes // _HOST_BYTES_PER_KEY)
 
 
-def sketch_keys(keys: KeySet) -> bytes:
-    size_bytes = sum(values.nbytes for values in keys.dictionaries)
-    if max(keys.first_combination, size_bytes // _TEXT_BYTES_PER_KEY) < _MIN_SKETCHED_KEY_COUNT:
+def sketch_keys(dictionaries: Sequence[pa.Array]) -> bytes:
+    """`dictionaries` has the distinct values of each group column."""
+    size_bytes = sum(values.nbytes for values in dictionaries)
+    if max(sum(map(len, dictionaries)), size_bytes // _TEXT_BYTES_PER_KEY) < _MIN_SKETCHED_KEY_COUNT:
         return b""
-    return b"".join(_compute_registers(_hash_dictionary(values)).tobytes() for values in keys.dictionaries)
+    return msgspec.msgpack.encode([_sketch_values(values) for values in dictionaries])
 
 
 def estimate_key_counts(sketches: Iterable[bytes]) -> list[float]:
     """Return the distinct values of each group column, over all of `sketches`."""
-    arrays = [np.frombuffer(sketch, np.uint8) for sketch in sketches if sketch]
     counts = []
-    for registers in np.maximum.reduce(arrays).reshape(-1, _REGISTER_COUNT) if arrays else ():
-        count = 0.718 * _REGISTER_COUNT**2 / float((0.5**registers).sum())
-        if count < 2.5 * _REGISTER_COUNT and (empty_count := int((registers == 0).sum())):
-            count = _REGISTER_COUNT * math.log(_REGISTER_COUNT / empty_count)
-        counts.append(count)
+    for column_sketches in zip(*map(msgspec.msgpack.decode, filter(None, sketches)), strict=True):
+        union = hll_union(_REGISTER_BITS)
+        for content in column_sketches:
+            union.update(hll_sketch.deserialize(content))
+        counts.append(union.get_estimate() * 2**_SAMPLING_BITS)
     return counts
 
 
@@ -78,9 +78,7 @@ def plan_budget_coarsenings(
         for name, count in _estimate_value_counts(schemas[table_id], table.successor or table).items()
     )
     total_count = sum(count for count, *_ in columns)
-    excess_bytes = sum(_measure_excess_bytes(table.successor or table) for table in tables.values())
-    bytes_per_key = min(_DERIVED_BYTES_PER_KEY + excess_bytes / max(total_count, 1), _MAX_BUDGET_BYTES_PER_KEY)
-    max_total_count = max(budget_bytes / bytes_per_key, _MIN_TOTAL_KEY_LIMIT)
+    max_total_count = max(budget_bytes / _BUDGET_BYTES_PER_KEY, _MIN_TOTAL_KEY_LIMIT)
     changes: dict[str, Coarsening | None] = {}
     while total_count > max_total_count:
         count, table_id, name = columns.pop()
@@ -93,19 +91,13 @@ def plan_budget_coarsenings(
         else:
             keys_per_row = previous.omitted_keys_per_row and previous.omitted_keys_per_row + count / row_count
             changes[table_id] = Coarsening((*previous.omitted_columns, name), previous.max_key_count, keys_per_row)
-    max_restored_count = _RESTORED_SHARE * max(budget_bytes / _MAX_BUDGET_BYTES_PER_KEY, _MIN_TOTAL_KEY_LIMIT)
-    return changes or _plan_restoration(tables, min(max_restored_count - total_count, max_key_count))
-
-
-def _measure_excess_bytes(table: TableView) -> int:
-    """Return the bytes by which keys take the windows past their `max_bytes`. Shrinking does not remove those."""
-    return sum(max(each.file.size_bytes - each.max_bytes, 0) for each in table.models if each.file and each.max_bytes)
+    return changes or _plan_restoration(tables, min(_RESTORED_SHARE * max_total_count - total_count, max_key_count))
 
 
 def _plan_restoration(tables: Mapping[str, TableView], free_key_count: float) -> dict[str, Coarsening | None]:
     """Restore one table, while the keys of all others are known. Its omitted keys may have grown with its rows."""
     omitted_counts = {
-        table_id: table.coarsening.omitted_keys_per_row * sum(model.rows.row_count for model in table.models)
+        table_id: table.coarsening.omitted_keys_per_row * table.row_count
         for table_id, table in tables.items()
         if table.coarsening and table.coarsening.omitted_keys_per_row
     }
@@ -120,24 +112,16 @@ def _estimate_value_counts(schema: TableSchema, table: TableView) -> dict[str, f
     return dict(zip(table.get_model_schema(schema).group_columns, counts, strict=True)) if counts else {}
 
 
-def _hash_dictionary(values: pa.Array) -> np.ndarray:
-    if not pa.types.is_string(values.type):
-        return _mix_hashes(hash_values(values).view(np.uint64))
-    hashes = _mix_hashes(hash_values(values.dictionary_encode()).view(np.uint64))
-    extra_counts = np.maximum(pc.binary_length(values).fill_null(0).to_numpy() - 1, 0) // _TEXT_BYTES_PER_KEY
-    offsets = np.repeat(extra_counts.cumsum(), extra_counts) - np.arange(extra_counts.sum())
-    return np.append(hashes, _mix_hashes(np.repeat(hashes, extra_counts) + offsets.astype(np.uint64)))
-
-
-def _mix_hashes(hashes: np.ndarray) -> np.ndarray:
-    for _ in range(2):
-        hashes = hashes * _MULTIPLIER
-        hashes ^= hashes >> np.uint64(32)
-    return hashes
-
-
-def _compute_registers(hashes: np.ndarray) -> np.ndarray:
-    bit_lengths = np.frexp((hashes >> np.uint64(32)).astype(np.float64))[1]
-    has_rank = np.zeros((_REGISTER_COUNT, 34), bool)
-    has_rank[hashes.astype(np.uint8), 33 - bit_lengths] = True
-    return (has_rank * np.arange(34, dtype=np.uint8)).max(1)
+def _sketch_values(values: pa.Array) -> bytes:
+    is_text = pa.types.is_string(values.type)
+    hashes = hash_values(values.dictionary_encode() if is_text else values).view(np.uint64)
+    if is_text:
+        weights = np.maximum(pc.binary_length(values).fill_null(0).to_numpy() - 1, 0) // _TEXT_BYTES_PER_KEY + 1
+        offsets = np.repeat(weights.cumsum(), weights) - np.arange(weights.sum())
+        hashes = np.repeat(hashes, weights) + offsets.astype(np.uint64)
+    hashes = hashes * _MULTIPLIER
+    hashes = (hashes ^ (hashes >> np.uint64(32))) * _MULTIPLIER
+    sketch = hll_sketch(_REGISTER_BITS)
+    for value in hashes[hashes >> np.uint64(64 - _SAMPLING_BITS) == 0].tolist():
+        sketch.update(value)
+    return sketch.serialize_compact()

@@ -5,6 +5,7 @@ import math
 import time
 import uuid
 from collections.abc import Collection, Mapping, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -30,6 +31,8 @@ from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import get_node_address
 from draftmark.tasks import gather_or_cancel
+
+ValueT = TypeVar("ValueT")
 
 # A gateway sends its encoded manifest to a controller that has none.
 OFFER_MANIFEST = Method("offer_manifest", bytes, Empty)
@@ -98,18 +101,19 @@ class TableRecords:
         )
 
 
-async def count_rows(
+async def query_shards(
     context: ProcessContext,
+    method: Method[CountRowsRequest, list[ValueT]],
     schemas: dict[str, TableSchema],
     ranges: Sequence[tuple[str, RowRange]],
     shard_ids: Collection[int],
-) -> list[int]:
-    """Return the rows of each (table id, range) that remain after the deletions of the table's schema.
+) -> list[tuple[ValueT, ...]]:
+    """Return every shard's value for each (table id, range).
 
     A tombstone can take any time per row, so heartbeats bound the wait instead of a timeout.
     """
 
-    async def count_shard_rows(shard_id: int) -> list[int]:
+    async def query_shard(shard_id: int) -> list[ValueT]:
         ticks = [(key, rows.start.get_tick(shard_id), rows.end.get_tick(shard_id)) for key, rows in ranges]
         deadline_s = math.inf
         while True:
@@ -118,14 +122,24 @@ async def count_rows(
                 address = get_node_address(
                     context, context.topology.epochs.get(shard_id, EpochRecord(shard_id)).primary
                 )
-                return await run_remote_task(context.rpc_client, address, COUNT_ROWS, request, request.task_id)
+                return await run_remote_task(context.rpc_client, address, method, request, request.task_id)
             except DraftmarkError as error:
                 deadline_s = min(deadline_s, time.monotonic() + _FAILOVER_TIMEOUT_S)
                 if not error.retryable or time.monotonic() > deadline_s:
                     raise
             await asyncio.sleep(_RETRY_DELAY_S)
 
-    return list(map(sum, zip(*await gather_or_cancel(map(count_shard_rows, shard_ids)), strict=True)))
+    return list(zip(*await gather_or_cancel(map(query_shard, shard_ids)), strict=True))
+
+
+async def count_rows(
+    context: ProcessContext,
+    schemas: dict[str, TableSchema],
+    ranges: Sequence[tuple[str, RowRange]],
+    shard_ids: Collection[int],
+) -> list[int]:
+    """Return the rows of each (table id, range) that remain after the deletions of the table's schema."""
+    return list(map(sum, await query_shards(context, COUNT_ROWS, schemas, ranges, shard_ids)))
 
 
 async def recount_rows(

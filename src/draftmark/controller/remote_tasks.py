@@ -13,10 +13,11 @@ from draftmark.controller.model_messages import (
     RENEW_TASK,
     WRITE_TASK_OUTPUT,
     BuildModelRequest,
+    BuildResult,
     TaskHeartbeat,
     TaskOutput,
 )
-from draftmark.controller.view import ModelRecord
+from draftmark.controller.view import ModelKind, ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
@@ -56,9 +57,21 @@ async def run_remote_task(
         await cancel_tasks([call])
 
 
-async def build_remote_model(context: ProcessContext, node_id: str, request: BuildModelRequest) -> ModelRecord:
+async def build_remote_model(context: ProcessContext, node_id: str, request: BuildModelRequest) -> BuildResult:
     address, request = get_node_address(context, node_id), msgspec.structs.replace(request, task_id=uuid.uuid4().hex)
     return await run_remote_task(context.rpc_client, address, BUILD_MODEL, request, request.task_id, request.row_count)
+
+
+def create_model_record(request: BuildModelRequest, result: BuildResult, kind: ModelKind) -> ModelRecord:
+    return ModelRecord(
+        request.rows,
+        kind,
+        result.file,
+        result.plan,
+        key_sketch=result.key_sketch,
+        time_limits=result.time_limits,
+        max_row_bytes=request.max_bytes and request.max_bytes / request.table_row_count,
+    )
 
 
 class TaskRegistry:

@@ -11,7 +11,7 @@ from draftmark.controller.clock import ClockRecord
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
-from draftmark.controller.view import AppliedDeletions, Cut, ModelRecord, RowRange, TableView
+from draftmark.controller.view import AppliedDeletions, Cut, ModelRecord, RowRange, SubtractionBase, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
@@ -42,8 +42,18 @@ class RowChange:
         models = []
         for model in table.models:
             ranges = self._replace_range(model.rows)
-            rebuilt = [ModelRecord(rows, model.kind, None) for rows in ranges if rows.row_count]
-            models += [model] if ranges == [model.rows] else rebuilt
+            if ranges == [model.rows]:
+                models.append(model)
+                continue
+            # With most rows deleted, fitting the others is less work than fitting the deleted ones.
+            can_subtract = (
+                len(ranges) == 1 and not self.retained_tick and 2 * ranges[0].row_count >= model.rows.row_count
+            )
+            base = SubtractionBase(model.file, table.deletions.count) if model.file and can_subtract else None
+            missing = ModelRecord(model.rows, model.kind, None, model.plan, time_limits=model.time_limits, base=base)
+            models += [replace(missing, rows=rows) for rows in ranges if rows.row_count]
+        if self.replacements and self.deletions != table.deletions:
+            table = replace(table, settled_plan=None)  # The next OPTIMIZE TABLE plans for the remaining rows.
         if tick := self.retained_tick:
             models = [replace(each, rows=each.rows.trim_start(tick)) for each in models if each.rows.end.tick > tick]
             table = replace(table, retained_tick=tick)

@@ -22,10 +22,12 @@ from draftmark.controller.key_limit import (
     estimate_key_counts,
     plan_budget_coarsenings,
 )
+from draftmark.controller.model_budget import compute_table_limits
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
+from draftmark.controller.time_limits import TimeLimitFinder
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
-from draftmark.controller.view import Coarsening, Cut, Manifest, ModelRecord, TableView
+from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.replication.client import ShardClient
@@ -117,6 +119,7 @@ class TableUpdater:
             for _ in range(2)
         )
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
+        self._time_limits = TimeLimitFinder(context, expedite_tick)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._budget_coarsenings: dict[str, Coarsening | None] = {}  # By table id, for the next tick.
         self._row_changes: dict[str, asyncio.Task[RowChange | None]] = {}  # By table id.
@@ -124,6 +127,7 @@ class TableUpdater:
 
     async def close(self) -> None:
         await cancel_tasks(self._row_changes.values())
+        await self._time_limits.close()
         for pipeline in (self._served, self._successors):
             await pipeline.trainer.close()
             await pipeline.deltas.close()
@@ -134,15 +138,11 @@ class TableUpdater:
         return pipeline.trainer.request_optimize(table_id, tick)
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
-        self._served.trainer.schedule_jobs(schemas, manifest, cut, {})
-        successors = {table_id: table.successor for table_id, table in manifest.tables.items() if table.successor}
-        predecessors = {
-            table_id: table
-            for table_id, table in manifest.tables.items()
-            if table.successor and _get_grouping(table.successor) == _get_grouping(table)
-        }
-        self._successors.trainer.schedule_jobs(schemas, replace(manifest, tables=successors), cut, predecessors)
         settings, self._budget_coarsenings = self._context.topology.settings, {}
+        limits = compute_table_limits(settings.model_budget_bytes, schemas, manifest)
+        self._served.trainer.schedule_jobs(schemas, manifest, cut, limits)
+        successors = {table_id: table.successor for table_id, table in manifest.tables.items() if table.successor}
+        self._successors.trainer.schedule_jobs(schemas, replace(manifest, tables=successors), cut, limits)
         max_key_count = settings.max_table_key_count or self._default_key_limit
         try:
             self._budget_coarsenings = plan_budget_coarsenings(
@@ -153,6 +153,7 @@ class TableUpdater:
 
     def cancel_jobs(self, table_id: str) -> None:
         self._served.cancel_jobs(table_id)
+        self._time_limits.cancel_search(table_id)
         self._cancel_successor_jobs(table_id)
 
     def invalidate_models(
@@ -218,9 +219,10 @@ class TableUpdater:
             self._cancel_successor_jobs(schema.table_id)
             successor = self._create_successor(table, revised)
         table = replace(table, successor=successor)
-        if successor and (successor.rebuilding_row_count <= table.rebuilding_row_count or self._has_excess_keys(table)):
+        if successor and (self._is_successor_ready(table, successor) or self._has_excess_keys(table)):
             table = self._promote_successor(schema, table, successor, cut)
         self._start_row_change(schema, table, cut)
+        table = self._time_limits.update_table(schema, table, cut)
         return replace(
             table, has_overdue_rows=has_overdue_rows and self._served.find_overdue_tick(schema, table, cut) > 0
         )
@@ -249,9 +251,7 @@ class TableUpdater:
         logger.warning(
             "retraining table %s: group columns %s, coarsening %s", schema.name, schema.group_columns, coarsening
         )
-        return replace(
-            table.invalidate_models(lambda _: True), group_columns=schema.group_columns, coarsening=coarsening
-        )
+        return replace(table.remove_plans(), group_columns=schema.group_columns, coarsening=coarsening)
 
     def _create_successor(self, table: TableView, revised: TableView) -> TableView | None:
         """Return None if `revised` has the definition of `table` again."""
@@ -259,6 +259,14 @@ class TableUpdater:
         if all(getattr(table, name) == getattr(revised, name) for name in fields):
             return None
         return replace(revised, upcoming_models=(), jobs=(), is_behind=False, training_error=None)
+
+    def _is_successor_ready(self, table: TableView, successor: TableView) -> bool:
+        if table.rebuilding_row_count or successor.rebuilding_row_count:
+            return successor.rebuilding_row_count <= table.rebuilding_row_count
+        # Each tick adds a delta, so waiting for those would never end.
+        files = {model.file for model in table.models}
+        windows = [each for each in successor.models if each.kind is not ModelKind.DELTA and each.file not in files]
+        return self._successors.trainer.can_serve_models(windows)
 
     def _has_excess_keys(self, table: TableView) -> bool:
         limit = max(self._context.topology.settings.max_table_key_count, self._default_key_limit)
@@ -271,7 +279,7 @@ class TableUpdater:
         self._successors.cancel_jobs(schema.table_id)
         if successor.deletions.count > table.deletions.count:
             successor = replace(successor, deletions=replace(successor.deletions, effective_tick=cut.tick))
-        return successor
+        return replace(successor, models=tuple(replace(model, base=None) for model in successor.models))
 
     def _start_row_change(self, schema: TableSchema, table: TableView, cut: Cut) -> None:
         """Deletions wait for those in a successor, or a series of them could postpone its promotion forever."""

@@ -6,7 +6,7 @@ The coordinator holds one small ViewRecord. It names a manifest file, which list
 import functools
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from enum import IntEnum
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -21,6 +21,8 @@ RECOVERY_VIEW_KEY = "recovery_view"
 FORMAT_VERSION = 3
 MODEL_FORMAT_VERSION = 6  # Of model files and plan files.
 GRACE_PERIOD_S = 60.0  # Rows stay on disk for at least this long after the last view that covers them.
+
+RecordT = TypeVar("RecordT", bound=msgspec.Struct)
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -74,9 +76,11 @@ class ModelKind(IntEnum):
     SETTLED = 2
 
 
-class WindowOrigin(msgspec.Struct, frozen=True, array_like=True):
-    row_count: int  # Of the training that learned the window's structure. Later rows were added by extensions.
-    node_id: str  # The merger, which may still have the checkpoint that an extension needs.
+class SubtractionBase(msgspec.Struct, frozen=True, array_like=True):
+    """The file of a model's rows after only the first `deletion_count` deletions."""
+
+    file: FileReference
+    deletion_count: int
 
 
 class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -85,18 +89,33 @@ class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
     rows: RowRange
     kind: ModelKind
     file: FileReference | None
-    max_bytes: int | None = None  # The limit under which a window was trained, if it is known.
-    format_version: int = 1  # Of the file. The records of version 0.2.0 lack this field.
-    key_sketch: bytes = b""  # See `key_limit`.
-    origin: WindowOrigin | None = None  # Of a window that can be extended.
     plan: FileReference | None = None  # The plan file under which `file` decodes. None if `file` is self-contained.
+    format_version: int = MODEL_FORMAT_VERSION
+    key_sketch: bytes = b""  # See `key_limit`.
+    time_limits: tuple[int, int] | None = None  # Inclusive limits of the time column's stored values, if known.
+    max_row_bytes: float | None = None  # The bytes per row that the model budget allowed when `file` was built.
+    base: SubtractionBase | None = None  # Only in a successor, since the shards purge the rows of served deletions.
 
     @property
     def needs_rebuild(self) -> bool:
-        return self.file is None or not all(file.holders for file in self.list_files())
+        return self.file is None or not self.file.holders or (self.plan is not None and not self.plan.holders)
+
+    @property
+    def size_bytes(self) -> int:
+        return self.file.size_bytes if self.file else 0
 
     def list_files(self) -> list[FileReference]:
-        return [file for file in (self.file, self.plan) if file]
+        return [file for file in (self.file, self.plan, self.base and self.base.file) if file]
+
+
+class PlanRecord(msgspec.Struct, frozen=True):
+    file: FileReference
+    tick: int  # The end of the rows that the plan was made from.
+    row_count: int  # Of the table at the time.
+    column_count: int
+    window_row_count: int  # A window closes at this size.
+    max_window_row_count: int
+    is_expired: bool = False  # The event times of a window have left the plan's ranges.
 
 
 class JobRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -107,7 +126,7 @@ class JobRecord(msgspec.Struct, frozen=True, array_like=True):
     kind: int  # A JobKind.
     rows: RowRange
     output_kind: ModelKind
-    has_base: bool
+    plan: FileReference | None
 
 
 class Coarsening(msgspec.Struct, frozen=True):
@@ -133,7 +152,8 @@ class Expiry(msgspec.Struct, frozen=True, array_like=True):
 class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelRecord, ...] = ()  # In tick order. Each row after `retained_tick` is in exactly one.
     upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
-    plan: FileReference | None = None  # The plan file for new rows.
+    plan: PlanRecord | None = None  # For new rows.
+    settled_plan: PlanRecord | None = None  # For OPTIMIZE TABLE and rebuilds, of the rows through its tick.
     retained_tick: int = 0
     expiries: tuple[Expiry, ...] = ()  # In tick order: those in their grace period, and the one before them.
     optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
@@ -152,19 +172,28 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     def rebuilding_row_count(self) -> int:
         return sum(model.rows.row_count for model in self.models if model.needs_rebuild)
 
+    @property
+    def row_count(self) -> int:
+        return sum(model.rows.row_count for model in self.models)
+
+    def get_plan_file(self) -> FileReference | None:
+        """Return the plan for new rows, unless it is lost."""
+        return self.plan.file if self.plan and self.plan.file.holders else None
+
     def measure_backlog(self, overdue_tick: int) -> int:
-        """Return the bytes of the deltas, or 0 if all of them start after `overdue_tick`."""
+        """Return the bytes of the deltas, or 0 if all start after `overdue_tick`, or they fit into two windows."""
         deltas = [record for record in self.models if record.kind is ModelKind.DELTA]
         is_overdue = any(record.rows.start.tick <= overdue_tick for record in deltas)
-        return sum(record.file.size_bytes for record in deltas if record.file) if is_overdue else 0
+        has_excess = not self.plan or sum(each.rows.row_count for each in deltas) > 2 * self.plan.window_row_count
+        return sum(record.size_bytes for record in deltas) if is_overdue and has_excess else 0
 
     def list_versions(self) -> "tuple[TableView, ...]":
         return (self, self.successor) if self.successor else (self,)
 
     def iterate_files(self) -> Iterator[FileReference]:
         for version in self.list_versions():
-            if version.plan:
-                yield version.plan
+            yield from (plan.file for plan in (version.plan, version.settled_plan) if plan)
+            yield from (job.plan for job in version.jobs if job.plan)
             for model in version.models + version.upcoming_models:
                 yield from model.list_files()
 
@@ -183,10 +212,24 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
         """Remove the files of the invalid models, so that they are rebuilt from rows."""
         return msgspec.structs.replace(
             self,
-            models=tuple(ModelRecord(each.rows, each.kind, None) if is_invalid(each) else each for each in self.models),
+            models=tuple(
+                ModelRecord(each.rows, each.kind, None, each.plan) if is_invalid(each) else each for each in self.models
+            ),
             upcoming_models=tuple(model for model in self.upcoming_models if not is_invalid(model)),
             jobs=(),
         )
+
+    def remove_plans(self) -> "TableView":
+        """Remove every plan and model file, so that both are made again from rows."""
+        models = tuple(ModelRecord(each.rows, each.kind, None, time_limits=each.time_limits) for each in self.models)
+        return msgspec.structs.replace(self, models=models, upcoming_models=(), jobs=(), plan=None, settled_plan=None)
+
+    def refresh_plan(self, model: ModelRecord) -> ModelRecord:
+        """Give the new `model` this view's reference to its plan, whose holders may have changed during its job."""
+        if model.plan is None:
+            return model
+        plan = next((file for file in self.iterate_files() if file.digest == model.plan.digest), model.plan)
+        return msgspec.structs.replace(model, plan=plan)
 
     def apply_upcoming_models(self) -> tuple[ModelRecord, ...]:
         """Return `models` as they will be once the gateways have prefetched `upcoming_models`."""
@@ -205,22 +248,19 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     def replace_files(self, files: Mapping[str, FileReference]) -> "TableView":
         """Update the holders of the files whose digests are in `files`."""
 
-        def update_file(file: FileReference | None) -> FileReference | None:
-            return file and files.get(file.digest, file)
+        def update_references(record: RecordT) -> RecordT:
+            changes: dict[str, Any] = {}
+            for name in record.__struct_fields__:
+                value = getattr(record, name)
+                if isinstance(value, FileReference):
+                    changes[name] = files.get(value.digest, value)
+                elif isinstance(value, (SubtractionBase, PlanRecord, TableView)):
+                    changes[name] = update_references(value)
+                elif name in ("models", "upcoming_models", "jobs"):
+                    changes[name] = tuple(map(update_references, value))
+            return msgspec.structs.replace(record, **changes)
 
-        def update(models: tuple[ModelRecord, ...]) -> tuple[ModelRecord, ...]:
-            return tuple(
-                msgspec.structs.replace(model, file=update_file(model.file), plan=update_file(model.plan))
-                for model in models
-            )
-
-        return msgspec.structs.replace(
-            self,
-            plan=update_file(self.plan),
-            models=update(self.models),
-            upcoming_models=update(self.upcoming_models),
-            successor=self.successor and self.successor.replace_files(files),
-        )
+        return update_references(self)
 
     def drop_models(self, expiry_tick: int, cut: Cut) -> "TableView":
         """Drop the most models that together hold exactly the rows through some tick not after `expiry_tick`."""
@@ -244,7 +284,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
             elif model.rows.end.tick > tick:
                 rows = model.rows.trim_start(tick)
                 start = rows.start if rows.start.tick >= tick else Cut(tick)
-                models.append(ModelRecord(RowRange(start, rows.end, rows.row_count), model.kind, None))
+                models.append(ModelRecord(RowRange(start, rows.end, rows.row_count), model.kind, None, model.plan))
         return msgspec.structs.replace(table, models=tuple(models), retained_tick=tick, successor=None)
 
     def drop_lagging_rows(self, lag_tick: int, cut: Cut, step_us: int) -> "TableView":
@@ -320,7 +360,17 @@ def decode_view(content: Buffer, value_type: type[ViewT]) -> ViewT:
         raise DraftmarkError(
             ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {FORMAT_VERSION}"
         )
+    if value_type is Manifest and content[0] < 3:
+        return msgspec.convert(_remove_model_files(msgspec.msgpack.decode(content[1:])), value_type)
     return msgspec.msgpack.decode(content[1:], type=value_type)
+
+
+def _remove_model_files(manifest: dict[str, Any]) -> dict[str, Any]:
+    """Formats 1 and 2 have other fields in their records of models and jobs, and list only files of older formats."""
+    for table in manifest.get("tables", {}).values():
+        models = [[rows, kind, None] for rows, kind, *_ in table.get("models", ())]
+        table.update(models=models, upcoming_models=(), jobs=(), successor=None)
+    return manifest
 
 
 def decode_manifest(content: Buffer) -> Manifest:
@@ -328,8 +378,7 @@ def decode_manifest(content: Buffer) -> Manifest:
     manifest = decode_view(content, Manifest)
     for table_id, table in manifest.tables.items():
         if any(any(map(_has_other_format, each.models + each.upcoming_models)) for each in table.list_versions()):
-            table = msgspec.structs.replace(table, successor=None)
-            manifest.tables[table_id] = table.invalidate_models(_has_other_format)
+            manifest.tables[table_id] = msgspec.structs.replace(table.remove_plans(), successor=None)
     return manifest
 
 
