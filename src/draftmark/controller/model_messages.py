@@ -14,7 +14,6 @@ from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
-MODEL_FORMAT_VERSION = 6  # Of the model files and plan files that nodes build.
 MIN_LARGE_VALUE_COUNT = 500_000
 MAX_SPREAD_HOST_COUNT = 64  # Up to this many hosts, spreading the work matters more than fewer reports.
 _MAX_SMALL_JOB_ROW_COUNT = 1_000_000
@@ -37,16 +36,14 @@ class ModelFile(msgspec.Struct, frozen=True):
 
 
 class BuildPlan(msgspec.Struct, frozen=True, tag=True):
-    """Draw a pilot sample from the request's `rows`, and make a plan. The result has `window_row_count`.
+    """Draw a pilot sample from the request's `rows`, count their strata, and make a plan.
 
     A streaming plan is for deltas and windows until it expires; `rows` should be all of the table's, or its newest. A
-    settled plan is only for windows of `rows` themselves: for OPTIMIZE TABLE, or to rebuild many rows.
+    settled plan is only for windows of `rows` themselves: for OPTIMIZE TABLE, or to rebuild many rows. Here,
+    `rows.row_count` may be an upper bound.
     """
 
     is_settled: bool = False
-    # Files of most of `rows`, of any kind and plan, with the same group columns. They tell the rows of each stratum.
-    # Without any, the shards count those, in the pass that draws the pilot sample.
-    counted_files: tuple[ModelFile, ...] = ()
     previous_plan: FileReference | None = None  # Its structure is kept if it still fits.
     window_count: int = 1  # Of a settled plan: the expected number of files.
 
@@ -111,8 +108,8 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     job: Job
     table_row_count: int  # Of the whole table, with `rows`. It sets the sampling rate, and when a plan expires.
     queue: TrainingQueue = TrainingQueue.URGENT
-    # If given, the sample is thinned and the grids are coarsened until the file is expected to have this size. Each key
-    # keeps one entry regardless. For a plan, it is the limit of all files of a table with `table_row_count` rows.
+    # The limit of all files of the table. It lowers the sampling rate and the grids' values per row, equally in each
+    # file. Each key keeps one entry regardless.
     max_bytes: int | None = None
     task_id: str = ""  # For RENEW_TASK.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
@@ -146,8 +143,8 @@ class BuildResult(msgspec.Struct, frozen=True):
     plan: FileReference | None = None  # For `ModelRecord.plan`. It is one of the request's references.
     key_sketch: bytes = b""  # See `key_limit`.
     time_limits: TimeLimits | None = None  # None without a time column.
-    # Of a BuildWindow: the table has outgrown the streaming plan, has gained a column, or its times have left its
-    # ranges. An expired plan costs width, never coverage, so it stays in use until the next one is built.
+    # Of a BuildWindow: the table has outgrown the streaming plan, or the window's times have left the plan's ranges. An
+    # expired plan costs width, never coverage, so it stays in use until the next one is built.
     is_plan_expired: bool = False
     # Of a BuildPlan. A window should close at `window_row_count` rows. A file of more than `max_window_row_count` rows
     # gets a lower sampling rate, which bounds the nodes' memory, so settled and added windows should stay below that.

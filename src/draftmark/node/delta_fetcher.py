@@ -9,11 +9,11 @@ from functools import partial
 
 from draftmark.controller.deltas import LAG_TIMEOUT_S
 from draftmark.controller.election import select_candidates
-from draftmark.controller.model_messages import BUILD_DELTA, CANCEL_DELTA, BuildModelRequest, DeltaRequest, ShardRows
+from draftmark.controller.model_messages import BuildModelRequest, ShardRows
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.compact_delta import KeyReference
-from draftmark.model.delta import MAX_FULL_HOST_COUNT, choose_sample_rate
+from draftmark.node.plan_cache import SETTINGS
+from draftmark.node.report_messages import BUILD_DELTA, CANCEL_DELTA, DeltaRequest, FitTask
 from draftmark.node.shard_groups import cover_shards, list_primary_nodes
 from draftmark.replication.client import ShardClient
 from draftmark.rpc.client import PROBE_INTERVAL_S
@@ -28,11 +28,9 @@ _MIN_ROWS_PER_S = 200_000
 _MAX_GROUPED_ROWS_PER_NODE = 200_000  # With more, a part's fixed cost matters less than using every node.
 _RETRY_DELAY_S = 0.2
 
-Parts = list[tuple[int, bytes]]  # (shard id, delta). A group has the id of its first shard.
-
 
 def needs_grouped_deltas(row_count: int, host_count: int, node_count: int) -> bool:
-    return host_count > MAX_FULL_HOST_COUNT and row_count <= _MAX_GROUPED_ROWS_PER_NODE * node_count
+    return host_count > SETTINGS.max_full_host_count and row_count <= _MAX_GROUPED_ROWS_PER_NODE * node_count
 
 
 class DeltaFetcher:
@@ -41,44 +39,40 @@ class DeltaFetcher:
         self._suspects = suspects
         self._shard_client = ShardClient(context)
         self._members: dict[int, list[str]] = {}
-        self._groups: dict[int, tuple[str, int]] = {}  # By shard id: its group's node and first shard.
+        self._groups: dict[int, str] = {}  # By shard id: its group's node.
 
-    async def fetch_deltas(self, request: BuildModelRequest, reference: KeyReference | None) -> Parts:
-        """Return the parts that have rows. With a `reference`, they are compact."""
+    async def fetch_deltas(self, request: BuildModelRequest, task: FitTask) -> list[bytes]:
+        """Return the reports that have rows. Of two attempts, the first to succeed counts, whatever it contains."""
         topology = self._context.topology
-        duration_s, host_count = (request.rows.end.tick - request.rows.start.tick) / 1e6, topology.count_hosts()
-        sample_rate = choose_sample_rate(request.row_count, duration_s, host_count, request.backlog_s)
         work_s, is_large = request.row_count / _MIN_ROWS_PER_S, request.is_large
         deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
 
-        def create_task(part_id: int, shard_rows: list[ShardRows]) -> DeltaRequest:
-            offer = reference.get_offer(part_id) if reference else None
-            return DeltaRequest(uuid.uuid4().hex, tuple(shard_rows), sample_rate, is_large, offer)
+        def create_request(shard_rows: list[ShardRows]) -> DeltaRequest:
+            return DeltaRequest(uuid.uuid4().hex, tuple(shard_rows), task, is_large)
 
-        async def fetch_shards(shard_rows: list[ShardRows]) -> Parts:
+        async def fetch_shards(shard_rows: list[ShardRows]) -> list[bytes]:
             return await gather_or_cancel(
-                self._fetch_shard(create_task(rows.shard_id, [rows]), deadline_s, _HEDGE_AFTER_S + work_s)
-                for rows in shard_rows
+                self._fetch_shard(create_request([rows]), deadline_s, _HEDGE_AFTER_S + work_s) for rows in shard_rows
             )
 
-        async def fetch_group(node_id: str, part_id: int, shard_rows: list[ShardRows]) -> Parts:
+        async def fetch_group(node_id: str, shard_rows: list[ShardRows]) -> list[bytes]:
             if node_id in self._suspects or node_id not in primary_ids:
                 return await fetch_shards(shard_rows)
-            call_node = partial(self._call_node, node_id, part_id, create_task(part_id, shard_rows), deadline_s)
+            call_node = partial(self._call_node, node_id, create_request(shard_rows), deadline_s)
             hedge_after_s = _GROUP_HEDGE_AFTER_S + work_s / len(grouped_rows)
             return await run_hedged([call_node, partial(fetch_shards, shard_rows)], hedge_after_s)
 
-        if not needs_grouped_deltas(request.row_count, host_count, len(topology.nodes)):
+        if not needs_grouped_deltas(request.row_count, topology.count_hosts(), len(topology.nodes)):
             results = [await fetch_shards(request.list_shard_rows())]
         else:
             groups, grouped_rows, primary_ids = self._update_groups(), defaultdict(list), list_primary_nodes(topology)
             for rows in request.list_shard_rows():
-                grouped_rows[groups.get(rows.shard_id, ("", rows.shard_id))].append(rows)
-            results = await gather_or_cancel(fetch_group(*group, rows) for group, rows in grouped_rows.items())
-        return [(part_id, delta) for parts in results for part_id, delta in parts if delta]
+                grouped_rows[groups.get(rows.shard_id, "")].append(rows)
+            results = await gather_or_cancel(fetch_group(node_id, rows) for node_id, rows in grouped_rows.items())
+        return [delta for parts in results for delta in parts if delta]
 
-    def _update_groups(self) -> dict[int, tuple[str, int]]:
-        """The groups ignore failures and failovers, so that their connections and key references stay in use."""
+    def _update_groups(self) -> dict[int, str]:
+        """The groups ignore failures and failovers, so that their connections and cached plans stay in use."""
         topology = self._context.topology
         members = {key: sorted(epoch.members) for key, epoch in sorted(topology.epochs.items()) if epoch.members}
         if members != self._members:
@@ -86,13 +80,11 @@ class DeltaFetcher:
             candidates = {key: [each for each in ids if each not in busy_ids] or ids for key, ids in members.items()}
             self._members = members
             self._groups = {
-                shard_id: (node_id, shard_ids[0])
-                for node_id, shard_ids in cover_shards(candidates).items()
-                for shard_id in shard_ids
+                shard_id: node_id for node_id, shard_ids in cover_shards(candidates).items() for shard_id in shard_ids
             }
         return self._groups
 
-    async def _call_node(self, node_id: str, part_id: int, task: DeltaRequest, deadline_s: float) -> Parts:
+    async def _call_node(self, node_id: str, task: DeltaRequest, deadline_s: float) -> list[bytes]:
         client, address = self._context.rpc_client, get_node_address(self._context, node_id)
         call = asyncio.create_task(client.call(address, BUILD_DELTA, task, deadline_s - time.monotonic()))
         try:
@@ -101,7 +93,7 @@ class DeltaFetcher:
                 if client.probe_silence(address):
                     raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} does not answer pings")
                 await asyncio.wait([call], timeout=PROBE_INTERVAL_S)
-            return [(part_id, call.result())]
+            return [call.result()]
         except DraftmarkError:
             self._suspects.add(node_id)
             raise
@@ -110,13 +102,13 @@ class DeltaFetcher:
                 self._cancel_delta(task, [node_id])
                 await cancel_tasks([call])
 
-    async def _fetch_shard(self, task: DeltaRequest, deadline_s: float, hedge_after_s: float) -> tuple[int, bytes]:
+    async def _fetch_shard(self, task: DeltaRequest, deadline_s: float, hedge_after_s: float) -> bytes:
         shard_id, call_replica = task.shard_rows[0].shard_id, self._shard_client.call_replica
         while True:
             started_at_s, delta = time.monotonic(), None
             try:
                 delta = await call_replica(shard_id, BUILD_DELTA, task, deadline_s - started_at_s, hedge_after_s)
-                return shard_id, delta
+                return delta
             except DraftmarkError as error:
                 if not error.retryable or time.monotonic() + _RETRY_DELAY_S >= deadline_s:
                     raise

@@ -1,100 +1,88 @@
-"""Builds one model file for the controller, from the shards' statistics or from delta files."""
+"""The merger: runs one of the controller's jobs, from the hosts' reports and from other files."""
 
 import asyncio
 import functools
-import gc
-import logging
-import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
-from typing import Any, NamedTuple, TypeVar
+import secrets
+from collections.abc import Callable, Sequence
+from contextlib import nullcontext
+from typing import Any, TypeVar
 
 import msgspec
 
-from draftmark.controller.host_memory import read_host_memory
+from draftmark.controller.deletions import read_deletion_record
 from draftmark.controller.key_limit import sketch_keys
 from draftmark.controller.model_messages import (
+    AddFiles,
+    BuildDelta,
     BuildModelRequest,
-    CombineReportsRequest,
+    BuildPlan,
+    BuildResult,
+    BuildWindow,
+    ModelFile,
+    SubtractRows,
     TrainingQueue,
 )
 from draftmark.controller.remote_tasks import OutputReceiver
-from draftmark.controller.view import ModelKind, ModelRecord, RowRange, WindowOrigin
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.heap import trim_heap
-from draftmark.model import container
-from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReference, needs_compact_deltas
-from draftmark.model.delta import merge_deltas
-from draftmark.model.model_set import open_model
-from draftmark.model.training.sizing import choose_limits, partition_for_one_core
-from draftmark.model.training.window_training import WindowMerger
-from draftmark.node.checkpoint_store import CheckpointStore
+from draftmark.model.fitting import files, pilots
+from draftmark.model.fitting.files import EncodedFile
+from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
+from draftmark.model.fitting.messages import SharedPlan
+from draftmark.model.fitting.reports import ReportFormat, add_reports
+from draftmark.model.synopsis.parts import Synopsis
 from draftmark.node.delta_fetcher import DeltaFetcher
-from draftmark.node.piece_collector import PieceCollector
-from draftmark.node.report_partitions import combine_partition
-from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
-from draftmark.node.training_memory import (
-    MEMORY_BYTES_PER_KEY,
-    MEMORY_BYTES_PER_MODEL_BYTE,
-    MemoryBudget,
-    estimate_task_bytes,
-)
-from draftmark.rpc import Empty
+from draftmark.node.file_assembly import assemble_on_holders
+from draftmark.node.plan_cache import SETTINGS, PlanCache
+from draftmark.node.report_collector import ReportCollector
+from draftmark.node.report_messages import AssembleRequest, FitTask, PilotTask
+from draftmark.node.training_memory import MemoryBudget, estimate_task_bytes, is_rebuild
+from draftmark.node.training_threads import create_delta_executors, create_training_executor
+from draftmark.storage.commands import AddTombstone, decode_entry
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
-from draftmark.tasks import ExpiringLock, gather_or_cancel
-
-logger = logging.getLogger(__name__)
+from draftmark.storage.tombstones import find_deleted_rows
+from draftmark.tasks import ExpiringLock, gather_bounded
 
 ResultT = TypeVar("ResultT")
+Built = tuple[bytes, BuildResult]  # A file's content, and the job's result except for its `file`.
 
 _MAX_PARALLEL_FILE_COUNT = 4
+_MAX_PENDING_REPORT_BYTES = 32 << 20
 _THREAD_COUNT = 4
-_MEMORY_SHARE = 0.6  # Of the available memory. The host also fits pieces, and serves its replicas.
-_MIN_MEMORY_BYTES = 128 << 20
-_MIN_TRIMMED_ROW_COUNT = 50_000_000
-_MIN_LOGGED_PHASE_S = 15.0
-_TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually released its merger.
+_NO_FILE = FileReference("", 0, ())
 
 
-def _trim_heap() -> None:
-    """Return free pages to the system. glibc keeps those below the top of the heap: gigabytes after a large window."""
-    gc.collect()
-    trim_heap()
+def _get_result_plan(job: BuildDelta | BuildWindow | AddFiles | SubtractRows) -> FileReference | None:
+    if isinstance(job, AddFiles):
+        return next((each.plan for each in reversed(job.inputs) if each.plan), None)
+    return job.base.plan if isinstance(job, SubtractRows) else job.plan
 
 
-def _inspect_model(content: bytes, expected_row_count: int) -> bytes:
-    """Verify the model's row count, and return its key sketch."""
-    model = open_model(content)
-    if model.row_count != expected_row_count:
-        message = f"the model covers {model.row_count} rows, but the shards hold {expected_row_count}"
-        raise DraftmarkError(ErrorCode.INTERNAL, message)
-    return sketch_keys(model.keys)
+def _is_delta(job: BuildDelta | BuildWindow | AddFiles | SubtractRows) -> bool:
+    return job.is_delta if isinstance(job, AddFiles | SubtractRows) else isinstance(job, BuildDelta)
 
 
-class _MemoryLimits(NamedTuple):
-    total_bytes: int  # That the merger may use.
-    max_window_bytes: int
-    max_extended_bytes: int
+def _verify_row_count(request: BuildModelRequest, synopsis: Synopsis | None) -> Synopsis:
+    if synopsis is None or synopsis.row_count != request.row_count:
+        message = f"the model covers {synopsis.row_count if synopsis else 0} rows"
+        raise DraftmarkError(ErrorCode.INTERNAL, f"{message}, but the shards hold {request.row_count}")
+    return synopsis
 
 
-class _Stopwatch:
-    def __init__(self, request: BuildModelRequest) -> None:
-        self._request = request
-        self._started_at_s = time.monotonic()
-        self._durations_s: dict[str, float] = {}
-
-    def end_phase(self, name: str, is_last: bool = False) -> None:
-        self._durations_s[name] = time.monotonic() - self._started_at_s - sum(self._durations_s.values())
-        if self._durations_s[name] >= _MIN_LOGGED_PHASE_S or is_last:
-            phases = ", ".join(f"{name} {duration_s:.1f} s" for name, duration_s in self._durations_s.items())
-            table_name, row_count, suffix = (
-                self._request.schema.name,
-                self._request.row_count,
-                " so far" * (not is_last),
-            )
-            logger.info("window of table %s, %d rows: %s%s", table_name, row_count, phases, suffix)
+def _finish_file(
+    request: BuildModelRequest, shared: SharedPlan, limits: FileLimits, seed: int, synopsis: Synopsis | None
+) -> Built:
+    """Verify the row count of `synopsis`, and encode it within `limits`."""
+    job, synopsis = request.job, _verify_row_count(request, synopsis)
+    assert not isinstance(job, BuildPlan)
+    is_plan_expired = isinstance(job, BuildWindow) and files.has_plan_expired(
+        shared, request.table_row_count, synopsis, SETTINGS
+    )
+    key_sketch, time_limits = sketch_keys(files.list_keys(synopsis)), files.find_time_limits(synopsis)
+    synopsis = reduce_synopsis(synopsis, limits, SETTINGS)
+    content = files.encode_file(synopsis, shared, _is_delta(job), seed, SETTINGS)
+    return content, BuildResult(_NO_FILE, _get_result_plan(job), key_sketch, time_limits, is_plan_expired)
 
 
 class ModelBuilder:
@@ -103,128 +91,198 @@ class ModelBuilder:
         context: ProcessContext,
         distributor: FileDistributor,
         receiver: OutputReceiver,
+        plans: PlanCache,
         small_job_lock: ExpiringLock,
         memory_budget: MemoryBudget,
     ) -> None:
-        self._memory_budget = memory_budget
         self._context = context
         self._distributor = distributor
         self._receiver = receiver
+        self._plans = plans
         self._small_job_lock = small_job_lock
+        self._memory_budget = memory_budget
         self._delta_fetcher = DeltaFetcher(context, distributor.suspects)
         self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
-        self._key_references: dict[tuple[str, tuple[str, ...]], KeyReference] = {}  # By table id and group columns.
-        self._checkpoints = CheckpointStore(context.node_config.data_directory)
-        self._reserved_bytes = 0  # The expected peak memory of the windows in progress.
 
-    async def build_model(self, request: BuildModelRequest) -> ModelRecord:
-        if request.max_bytes is None:
-            return await self._store_model(request, request.rows, await self._build_points(request))
-        size_bytes = estimate_task_bytes(request, max(request.max_bytes, request.base.max_bytes if request.base else 0))
-        queue_name = f"merger-{request.queue}" + "-small" * request.is_small_job + "-rebuild" * request.is_rebuild
-        async with self._memory_budget.reserve_bytes(queue_name, size_bytes):
-            return await self._build_window(request)
+    async def build_model(self, request: BuildModelRequest) -> BuildResult:
+        if isinstance(request.job, BuildDelta):
+            return await self._run_job(request)
+        queue_name = f"merger-{request.queue}" + "-small" * request.is_small_job + "-rebuild" * is_rebuild(request)
+        async with self._memory_budget.reserve_bytes(queue_name, estimate_task_bytes(request)):
+            return await self._run_job(request)
 
-    async def _build_window(self, request: BuildModelRequest) -> ModelRecord:
-        base, rows, max_bytes, checkpoint = request.base, request.rows, request.max_bytes, None
-        stopwatch = _Stopwatch(request)
-        with self._reserve_memory(request) as limits:
-            merger = await self._train_window(request, limits, stopwatch)
-            if request.kind is ModelKind.WINDOW and not merger.is_drifting:
-                checkpoint = await self._compute(request, self._checkpoints.write_checkpoint, merger)
-            content = await self._compute(request, merger.build_model)
-        stopwatch.end_phase("assembly")
-        base = base if merger.is_extension else None
-        del merger
-        if base:
-            rows, max_bytes = RowRange(base.rows.start, rows.end, base.rows.row_count + rows.row_count), base.max_bytes
-        model, origin = await self._store_model(request, rows, content), None
-        stopwatch.end_phase("storing", is_last=True)
-        if checkpoint and model.file:
-            self._checkpoints.add_checkpoint(model.file.digest, checkpoint, request.rows, base.digest if base else None)
-            origin = WindowOrigin(base.origin_row_count if base else rows.row_count, self._context.node_config.node_id)
-        return msgspec.structs.replace(model, max_bytes=max_bytes, origin=origin)
+    async def assemble_file(self, task: AssembleRequest) -> BuildResult:
+        request = task.request
+        async with self._memory_budget.reserve_bytes(f"assembly-{request.queue}", estimate_task_bytes(request)):
+            content, result = await self._assemble_content(task)
+        return msgspec.structs.replace(result, file=await self._distributor.store_locally(content))
 
-    async def _store_model(self, request: BuildModelRequest, rows: RowRange, content: bytes) -> ModelRecord:
-        key_sketch = await self._compute(request, _inspect_model, content, rows.row_count)
-        file = await self._distributor.store_file(content)
-        return ModelRecord(rows, request.kind, file, None, container.FORMAT_VERSION, key_sketch)
+    async def _run_job(self, request: BuildModelRequest) -> BuildResult:
+        job = request.job
+        if isinstance(job, BuildPlan):
+            return await self._store_result(await self._build_plan(request, job))
+        shared = await self._plans.load_plan(request.schema, _get_result_plan(job))
+        sizes = request.row_count, request.table_row_count, request.max_bytes
+        limits = choose_file_limits(request.schema, shared, *sizes, SETTINGS)
+        if isinstance(job, AddFiles):
+            return await self._assemble_file(request, job.inputs, b"", limits)
+        if isinstance(job, BuildWindow) and job.deltas and all(each.plan for each in job.deltas):
+            return await self._attach_deltas(request, job, shared, limits)
+        if isinstance(job, SubtractRows) and (built := await self._subtract_rows(request, job, shared, limits)):
+            return await self._store_result(built)
+        task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits.level))
+        add_all = await self._collect_reports(request, shared, task)
+        finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
+        return await self._store_result(await self._compute(request, lambda: finish(add_all())))
 
-    async def combine_reports(self, request: CombineReportsRequest) -> Empty:
-        return await combine_partition(self._context, self._executors[request.queue], request)
+    async def _store_result(self, built: Built) -> BuildResult:
+        return msgspec.structs.replace(built[1], file=await self._distributor.store_file(built[0]))
 
-    @contextmanager
-    def _reserve_memory(self, request: BuildModelRequest) -> Iterator[_MemoryLimits]:
-        key_bytes = MEMORY_BYTES_PER_KEY * request.key_count
-        free_bytes = _MEMORY_SHARE * read_host_memory().available_bytes - self._reserved_bytes - key_bytes
-        memory_bytes = max(_MIN_MEMORY_BYTES, int(request.memory_share * free_bytes))
-        requested_bytes = request.max_bytes or 0, request.base.max_bytes if request.base else 0
-        sizes_bytes = [min(size_bytes, memory_bytes // MEMORY_BYTES_PER_MODEL_BYTE) for size_bytes in requested_bytes]
-        self._reserved_bytes += (reserved_bytes := max(sizes_bytes) * MEMORY_BYTES_PER_MODEL_BYTE + key_bytes)
-        try:
-            yield _MemoryLimits(memory_bytes, *sizes_bytes)
-        finally:
-            self._reserved_bytes -= reserved_bytes
-            if request.row_count >= _MIN_TRIMMED_ROW_COUNT:
-                asyncio.get_running_loop().call_later(_TRIM_DELAY_S, self._executors[request.queue].submit, _trim_heap)
+    def _create_format(self, is_delta: bool, level: int | None = None, is_lossless: bool = False) -> ReportFormat:
+        return ReportFormat(is_delta, self._context.topology.count_hosts(), level, is_lossless)
 
-    async def _build_points(self, request: BuildModelRequest) -> bytes:
-        schema = request.schema
-        if request.delta_files:
-            return await self._compute(request, merge_deltas, schema, await self._download_deltas(request))
-        if not needs_compact_deltas(request.row_count, self._context.topology.count_hosts()):
-            deltas = await self._delta_fetcher.fetch_deltas(request, None)
-            return await self._compute(request, merge_deltas, schema, [delta for _, delta in deltas])
-        reference = self._key_references.pop(key := (schema.table_id, schema.group_columns), KeyReference())
-        deltas = await self._delta_fetcher.fetch_deltas(request, reference)
-        content, self._key_references[key] = await self._compute(request, reference.merge_deltas, schema, deltas)
-        if len(self._key_references) > MAX_CACHED_REFERENCE_COUNT:
-            del self._key_references[next(iter(self._key_references))]
-        return content
+    async def _collect_reports(
+        self, request: BuildModelRequest, shared: SharedPlan, task: FitTask
+    ) -> Callable[[], Synopsis | None]:
+        """Return the function that adds the reports which are still pending, and gives up the sum of all, if any."""
+        total, pending, lock = None, list[bytes](), asyncio.Lock()
 
-    async def _download_deltas(self, request: BuildModelRequest) -> list[bytes]:
-        slots = asyncio.Semaphore(_MAX_PARALLEL_FILE_COUNT)
+        def add_pending() -> None:
+            nonlocal total
+            if pending:
+                total = add_reports(total, pending, shared, task.report_format, SETTINGS)
+                pending.clear()
 
-        async def download(file: FileReference) -> bytes:
-            async with slots:
-                return bytes(await FileDownload(self._context, file).fetch_content())
+        def take_total() -> Synopsis | None:
+            nonlocal total
+            add_pending()
+            result, total = total, None
+            return result
 
-        return await gather_or_cancel(map(download, request.delta_files))
+        async def accept_report(content: bytes) -> None:
+            async with lock:
+                pending.append(content)
+                if sum(map(len, pending)) > _MAX_PENDING_REPORT_BYTES:
+                    await self._compute(request, add_pending)
 
-    async def _train_window(
-        self, request: BuildModelRequest, memory: _MemoryLimits, stopwatch: _Stopwatch
-    ) -> WindowMerger:
-        """Return the merger once it has every report."""
-        base = self._checkpoints.use_checkpoint(request.base.digest) if request.base else None
-        suspects = self._distributor.suspects
-        collector = PieceCollector(self._context, self._receiver, suspects, request, memory.total_bytes)
-        # This host's slot count stands for every host's. It sets only the number of reports.
-        groups = collector.plan_groups(count_training_slots())
-        is_settled = request.kind is ModelKind.SETTLED
-        limits = choose_limits(request.schema, request.row_count, memory.max_window_bytes, len(groups), is_settled)
-        limits = partition_for_one_core(limits) if count_training_slots() == 1 else limits
-        merger = WindowMerger(request.schema, limits)
-        compute = functools.partial(self._compute, request)
-        message = await compute(merger.request_summaries)
-        await collector.train_groups(groups, message, functools.partial(compute, merger.add_summary), is_summary=True)
-        stopwatch.end_phase("summaries")
-        message = await compute(merger.request_reports, base, memory.max_extended_bytes)
-        stopwatch.end_phase("plan")
-        add_report = functools.partial(compute, merger.add_report)
-        if limits.partition_count == 1:
-            await collector.train_groups(groups, message, add_report)
-            stopwatch.end_phase("reports")
+        if isinstance(request.job, BuildDelta):
+            pending += await self._delta_fetcher.fetch_deltas(request, task)
         else:
-            async with collector.retain_reports(groups, message) as reports:
-                stopwatch.end_phase("reports")
-                await collector.combine_reports(reports, limits.partition_count, message, add_report)
-            stopwatch.end_phase("combination")
-        return merger
+            await self._create_collector(request).collect_reports(task, accept_report)
+        return take_total
+
+    def _create_collector(self, request: BuildModelRequest) -> ReportCollector:
+        return ReportCollector(self._context, self._receiver, self._distributor.suspects, request)
+
+    async def _attach_deltas(
+        self, request: BuildModelRequest, job: BuildWindow, shared: SharedPlan, limits: FileLimits
+    ) -> BuildResult:
+        add_all = await self._collect_reports(request, shared, FitTask(job.plan, self._create_format(False)))
+        report = _verify_row_count(request, await self._compute(request, add_all))
+        if self._has_many_hosts():
+            content = await self._compute(
+                request, files.encode_file, report, shared, False, secrets.randbits(64), SETTINGS
+            )
+            del report
+            return await self._assemble_file(request, job.deltas, content, limits)
+        deltas = await self._download_files(request, job.deltas)
+        finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
+        attach = functools.partial(files.attach_deltas, report, deltas, shared, limits.level)
+        return await self._store_result(await self._compute(request, lambda: finish(attach())))
+
+    def _has_many_hosts(self) -> bool:
+        return self._context.topology.count_hosts() > SETTINGS.max_full_host_count
+
+    async def _assemble_file(
+        self, request: BuildModelRequest, inputs: Sequence[ModelFile], report: bytes, limits: FileLimits
+    ) -> BuildResult:
+        """On many hosts, each holder of `inputs` builds its own copy, so that no sampled row is sent again."""
+        task = AssembleRequest("", request, report, limits, secrets.randbits(64))
+        if self._has_many_hosts() and (
+            result := await assemble_on_holders(self._context, self._distributor, task, [each.file for each in inputs])
+        ):
+            return result
+        return await self._store_result(await self._assemble_content(task))
+
+    async def _assemble_content(self, task: AssembleRequest) -> Built:
+        request, job, limits = task.request, task.request.job, task.limits
+        assert isinstance(job, AddFiles | BuildWindow)
+        shared = await self._plans.load_plan(request.schema, plan_file := _get_result_plan(job))
+        if isinstance(job, BuildWindow):
+            inputs = await self._download_files(request, job.deltas)
+        else:
+            inputs = await self._download_files(request, sorted(job.inputs, key=lambda each: each.plan != plan_file))
+        plan = self._create_format(_is_delta(job)).derive_plan(shared, SETTINGS)
+
+        def create_synopsis() -> Synopsis:
+            if isinstance(job, AddFiles):
+                return files.add_files(inputs, plan, request.row_count, limits, SETTINGS)
+            return files.attach_deltas(EncodedFile(task.report, shared).decode_synopsis(), inputs, shared, limits.level)
+
+        return await self._compute(request, lambda: _finish_file(request, shared, limits, task.seed, create_synopsis()))
+
+    async def _download_files(self, request: BuildModelRequest, inputs: Sequence[ModelFile]) -> list[EncodedFile]:
+        async def download_file(each: ModelFile) -> EncodedFile:
+            content = await FileDownload(self._context, each.file).fetch_content()
+            return EncodedFile(content, await self._plans.load_plan(request.schema, each.plan))
+
+        return await gather_bounded(map(download_file, inputs), _MAX_PARALLEL_FILE_COUNT)
+
+    async def _subtract_rows(
+        self, request: BuildModelRequest, job: SubtractRows, shared: SharedPlan, limits: FileLimits
+    ) -> Built | None:
+        """Return None if the remaining rows must be fitted again."""
+        if (tombstones := await self._read_tombstones(request, job)) is None:
+            return None
+        task = FitTask(job.base.plan, self._create_format(job.is_delta, is_lossless=True), job.deletion_count)
+        add_all = await self._collect_reports(request, shared, task)
+        (base_file,) = await self._download_files(request, [job.base])
+
+        def build_file() -> Built | None:
+            base, deleted = base_file.decode_synopsis(), add_all()
+            if deleted is None or base.row_count - deleted.row_count != request.row_count:
+                return None  # A replica has purged the rows, or retention has dropped some.
+            plan = task.report_format.derive_plan(shared, SETTINGS)
+            remaining = files.subtract_rows(base, deleted, plan, functools.partial(find_deleted_rows, tombstones))
+            return remaining and _finish_file(request, shared, limits, secrets.randbits(64), remaining)
+
+        return await self._compute(request, build_file)
+
+    async def _read_tombstones(self, request: BuildModelRequest, job: SubtractRows) -> list[AddTombstone] | None:
+        """Return the new tombstones that apply to all of the job's rows, or None if one applies to only some."""
+        schema, shard_rows, tombstones = request.schema, request.list_shard_rows(), []
+        for number in range(job.deletion_count + 1, schema.deletion_count + 1):
+            entry = await read_deletion_record(self._context.coordinator, schema.table_id, number)
+            tombstone = decode_entry(entry.value)[0] if entry else None
+            if not isinstance(tombstone, AddTombstone) or tombstone.number != number:
+                return None
+            if all(rows.through_tick <= tombstone.through_tick for rows in shard_rows):
+                tombstones.append(tombstone)
+            elif any(rows.after_tick < tombstone.through_tick for rows in shard_rows):
+                return None
+        return tombstones
+
+    async def _build_plan(self, request: BuildModelRequest, job: BuildPlan) -> Built:
+        schema, collector, lock = request.schema, self._create_collector(request), asyncio.Lock()
+        previous = (await self._plans.load_plan(schema, job.previous_plan)).plan if job.previous_plan else None
+        pilot = await self._compute(request, pilots.Pilot, schema, SETTINGS)
+
+        async def accept_report(content: bytes) -> None:
+            async with lock:
+                await self._compute(request, pilot.add_report, content)
+
+        await collector.collect_reports(PilotTask(request.row_count), accept_report)
+        window_count = max(job.window_count, 1) if job.is_settled else 0
+        reporter_count = len(collector.plan_groups(request.row_count // (window_count or SETTINGS.window_divisor)))
+        host_count = self._context.topology.count_hosts()
+        scope = pilots.PlanScope(request.table_row_count, host_count, max(reporter_count, 1), window_count)
+        settings = scale_settings(schema, request.table_row_count, request.max_bytes, SETTINGS)
+        content, *row_counts = await self._compute(request, pilots.create_plan_file, pilot, scope, previous, settings)
+        return content, BuildResult(_NO_FILE, window_row_count=row_counts[0], max_window_row_count=row_counts[1])
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        delays_tick = request.kind is ModelKind.DELTA and not request.delta_files
+        delays_tick = isinstance(request.job, BuildDelta)
         executor = self._delta_executors[request.is_large] if delays_tick else self._executors[request.queue]
-        is_small_window = request.is_small_job and request.max_bytes is not None
-        async with self._small_job_lock.hold_lock() if is_small_window else nullcontext():
+        async with self._small_job_lock.hold_lock() if request.is_small_job and not delays_tick else nullcontext():
             return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)

@@ -5,32 +5,28 @@ import contextlib
 import functools
 import math
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 from draftmark.controller.model_messages import (
-    BUILD_DELTA,
     BUILD_MODEL,
-    CANCEL_DELTA,
     CANCEL_JOB,
-    COMBINE_REPORTS,
     COUNT_ROWS,
-    READ_PARTITION,
-    RELEASE_REPORT,
+    FIND_TIME_LIMITS,
     RENEW_TASK,
-    SEND_ROWS,
-    TRAIN_PIECE,
     WRITE_TASK_OUTPUT,
     BuildModelRequest,
+    BuildResult,
     CountRowsRequest,
 )
 from draftmark.controller.remote_tasks import OutputReceiver, TaskRegistry
-from draftmark.controller.view import ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.model_builder import ModelBuilder
+from draftmark.node.plan_cache import PlanCache
 from draftmark.node.replica_host import ReplicaHost
-from draftmark.node.report_partitions import ReportStore
+from draftmark.node.report_messages import ASSEMBLE_FILE, BUILD_DELTA, BUILD_REPORT, CANCEL_DELTA, SEND_ROWS
 from draftmark.node.resumable_jobs import ResumableJobs
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.node.training_memory import create_training_budget
@@ -41,14 +37,16 @@ from draftmark.storage.model_transfer import (
     COPY_MODEL_FILE,
     READ_MODEL_CHUNK,
     RETAIN_MODEL_FILES,
-    ChunkEncoder,
     ChunkRequest,
     FileDistributor,
     FileDownload,
     RetainRequest,
     compute_copy_timeout_s,
+    slice_chunk,
 )
 from draftmark.tasks import ExpiringLock
+
+ResultT = TypeVar("ResultT")
 
 FILE_GRACE_PERIOD_S = 60.0
 SMALL_JOB_HOLD_S = 2.0  # After this long, a step of a small job no longer delays the next one.
@@ -65,35 +63,33 @@ async def open_model_service(context: ProcessContext, host: ReplicaHost) -> Asyn
     """Yield the distributor through which this node stores the files that it builds."""
     distributor = FileDistributor(context)
     files = _FileService(context, distributor)
-    tasks, receiver, reports = TaskRegistry(), OutputReceiver(), ReportStore()
+    tasks, receiver, plans = TaskRegistry(), OutputReceiver(), PlanCache(context)
     # Each thread that competes for the GIL delays every callback of the event loop; see journal/bug-slow-ticks.md.
     small_job_lock = ExpiringLock(SMALL_JOB_HOLD_S)
     memory_budget = create_training_budget(context)
-    trainer = ShardTrainer(context, host, receiver, reports, small_job_lock, memory_budget)
-    builder, jobs = ModelBuilder(context, distributor, receiver, small_job_lock, memory_budget), ResumableJobs()
+    trainer = ShardTrainer(context, host, receiver, plans, small_job_lock, memory_budget)
+    builder, jobs = ModelBuilder(context, distributor, receiver, plans, small_job_lock, memory_budget), ResumableJobs()
 
-    async def build_model(request: BuildModelRequest) -> ModelRecord:
+    async def build_model(request: BuildModelRequest) -> BuildResult:
         build = functools.partial(builder.build_model, request)
         return await tasks.run_task(request.task_id, jobs.run_job(request.job_id, build) if request.job_id else build())
 
-    async def count_rows(request: CountRowsRequest) -> list[int]:
-        counting = trainer.count_rows(request)
-        return await (tasks.run_task(request.task_id, counting) if request.task_id else counting)
+    async def run_inspection(request: CountRowsRequest, inspection: Coroutine[Any, Any, ResultT]) -> ResultT:
+        return await (tasks.run_task(request.task_id, inspection) if request.task_id else inspection)
 
     server = context.rpc_server
     server.register(READ_MODEL_CHUNK, files.read_chunk)
     server.register(COPY_MODEL_FILE, files.copy_file)
     server.register(RETAIN_MODEL_FILES, files.retain_files)
-    server.register(COUNT_ROWS, count_rows)
+    server.register(COUNT_ROWS, lambda request: run_inspection(request, trainer.count_rows(request)))
+    server.register(FIND_TIME_LIMITS, lambda request: run_inspection(request, trainer.find_time_limits(request)))
     server.register(BUILD_DELTA, trainer.build_delta)
     server.register(CANCEL_DELTA, trainer.cancel_delta)
     server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
-    server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
+    server.register(BUILD_REPORT, lambda request: tasks.run_task(request.task_id, trainer.build_report(request)))
     server.register(BUILD_MODEL, build_model)
     server.register(CANCEL_JOB, jobs.cancel_job)
-    server.register(COMBINE_REPORTS, lambda request: tasks.run_task(request.task_id, builder.combine_reports(request)))
-    server.register(READ_PARTITION, reports.read_partition)
-    server.register(RELEASE_REPORT, reports.release_report)
+    server.register(ASSEMBLE_FILE, lambda request: tasks.run_task(request.task_id, builder.assemble_file(request)))
     server.register(RENEW_TASK, tasks.renew_task)
     server.register(WRITE_TASK_OUTPUT, receiver.accept_output)
     try:
@@ -108,7 +104,6 @@ class _FileService:
     def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
         self._context = context
         self._distributor = distributor
-        self._encoder = ChunkEncoder()
         self._store = ModelFileStore(context.node_config.data_directory / "models", is_durable=True)
         self._read_executor = ThreadPoolExecutor(_DISK_THREAD_COUNT, "model-read")
         self._write_executor = ThreadPoolExecutor(_DISK_THREAD_COUNT, "model-write")
@@ -117,12 +112,14 @@ class _FileService:
 
     async def read_chunk(self, request: ChunkRequest) -> bytes:
         content = self._distributor.get_offered_content(request.digest)
-        if content is None:
-            read = self._read_executor.submit(self._store.map_file, request.digest, verify_checksum=request.offset == 0)
-            content = await asyncio.wrap_future(read)
-        if content is None:
+        if content is not None:
+            return slice_chunk(content, request.offset)
+        return await asyncio.wrap_future(self._read_executor.submit(self._read_stored_chunk, request))
+
+    def _read_stored_chunk(self, request: ChunkRequest) -> bytes:
+        if (content := self._store.map_file(request.digest, verify_checksum=request.offset == 0)) is None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node has no valid copy of model file {request.digest}")
-        return await self._encoder.encode_chunk(request, content)
+        return slice_chunk(content, request.offset)
 
     async def copy_file(self, source: FileReference) -> Empty:
         if min(self._write_deadlines_s.values(), default=math.inf) < time.monotonic():

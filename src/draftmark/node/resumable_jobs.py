@@ -5,7 +5,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from draftmark.controller.view import ModelRecord
+from draftmark.controller.model_messages import BuildResult
 from draftmark.rpc import Empty
 from draftmark.tasks import cancel_tasks
 
@@ -15,7 +15,7 @@ _GRACE_PERIOD_S = 30.0
 
 @dataclass
 class _Job:
-    task: asyncio.Task[ModelRecord]
+    task: asyncio.Task[BuildResult]
     caller_count: int = 0
     timer: asyncio.TimerHandle | None = None
 
@@ -29,7 +29,7 @@ class ResumableJobs:
     async def close(self) -> None:
         await cancel_tasks([self._jobs.pop(job_id).task for job_id in list(self._jobs)])
 
-    async def run_job(self, job_id: str, build: Callable[[], Coroutine[Any, Any, ModelRecord]]) -> ModelRecord:
+    async def run_job(self, job_id: str, build: Callable[[], Coroutine[Any, Any, BuildResult]]) -> BuildResult:
         """Wait for the job `job_id`. Start it with `build` if this node does not have it."""
         if job_id not in self._jobs:
             self._jobs[job_id] = _Job(asyncio.create_task(build()))

@@ -1,21 +1,22 @@
-"""Divides a window's shards into groups that each train one piece.
+"""Divides a window's shards into groups that each send one report.
 
-A piece's size follows its resolution more than its rows, so fewer pieces afford a finer model. The replicas of a group
-share a host, so no row crosses the network.
+A report's size follows its resolution more than its rows, so fewer reports afford a finer model. The replicas of a
+group share a host, so no row crosses the network.
 """
 
 import heapq
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
-from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT, RowSource
+from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT
 from draftmark.coordinator.topology import Topology
+from draftmark.node.report_messages import RowSource
 
 Group = tuple[RowSource, ...]  # The first source's node trains.
 Candidates = Sequence[Sequence[RowSource]]  # The replicas of each shard, the preferred one first.
 
 _MIN_GROUP_ROW_COUNT = 2_500_000
-_MIN_SPREAD_HOST_ROW_COUNT = 50_000_000  # With fewer rows on a host, its piece is over 1% of their raw bytes.
+_MIN_SPREAD_HOST_ROW_COUNT = 50_000_000  # With fewer rows on a host, its report is over 1% of their raw bytes.
 
 
 def group_sources(

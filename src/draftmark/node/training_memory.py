@@ -1,4 +1,4 @@
-"""The memory budget that a node's mergers, summaries and reports share."""
+"""The memory budget that a node's mergers and reports share."""
 
 import asyncio
 from collections import Counter, defaultdict
@@ -7,27 +7,36 @@ from contextlib import asynccontextmanager
 
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import compute_default_key_limit
-from draftmark.controller.model_messages import BuildModelRequest
+from draftmark.controller.model_messages import BuildModelRequest, BuildPlan, BuildWindow
 from draftmark.coordinator.context import ProcessContext
+from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, MAX_SAMPLE_VALUE_COUNT
 from draftmark.tasks import Signal
 
-MEMORY_BYTES_PER_MODEL_BYTE = 8  # The merger takes 4.5, and its node may also report on another large window.
-WINDOW_BYTES_PER_KEY = 64  # For a UUID as text. Keys are never dropped to fit `max_bytes`.
-MEMORY_BYTES_PER_KEY = MEMORY_BYTES_PER_MODEL_BYTE * WINDOW_BYTES_PER_KEY
+MEMORY_BYTES_PER_KEY = 512
 
 _BUDGET_SHARE = 0.5  # Of the host's memory. The rest is for deltas, scans, replicas and gateways.
-_BUFFER_BYTES_PER_RAW_BYTE, _MAX_BUFFER_BYTES = 4, 320 << 20  # Of a task's sample and decoded rows.
+_BUFFER_BYTES_PER_RAW_BYTE, _MAX_BUFFER_BYTES = 4, 256 << 20  # Of a task's decoded rows, or of its pilot sample.
+_BYTES_PER_VALUE = 24  # Three decoded copies.
+_MAX_VALUES_PER_ROW_VALUE = 0.3  # Of a file's sample and grids together.
 _MAX_EXEMPT_BYTES = 64 << 20  # A task of this size never waits.
 
 
-def estimate_task_bytes(request: BuildModelRequest, window_bytes: int) -> int:
-    """Return the expected peak memory of the merger, a summary or a report of a window of `window_bytes`."""
-    key_count = request.key_count
-    if request.has_unknown_keys:
-        max_key_count = request.row_count * len(request.schema.group_columns)
-        key_count = max(key_count, min(max_key_count, compute_default_key_limit(read_host_memory().total_bytes)))
-    buffer_bytes = min(_BUFFER_BYTES_PER_RAW_BYTE * request.row_count * request.schema.raw_row_bytes, _MAX_BUFFER_BYTES)
-    return buffer_bytes + MEMORY_BYTES_PER_MODEL_BYTE * window_bytes + MEMORY_BYTES_PER_KEY * key_count
+def is_rebuild(request: BuildModelRequest) -> bool:
+    """Return whether the job's rows may have no file. It can take minutes, so windows of deltas do not wait."""
+    job = request.job
+    return (isinstance(job, BuildWindow) and not job.deltas) or isinstance(job, BuildPlan)
+
+
+def estimate_task_bytes(request: BuildModelRequest, reporter_count: int = 1) -> int:
+    """Return the expected peak memory of the merger, or of each of `reporter_count` reports."""
+    schema, key_count, row_count = request.schema, request.key_count, request.row_count // reporter_count
+    if is_rebuild(request) and not key_count:
+        key_limit = compute_default_key_limit(read_host_memory().total_bytes)
+        key_count = min(row_count * len(schema.group_columns), key_limit)
+    buffer_bytes = min(_BUFFER_BYTES_PER_RAW_BYTE * row_count * schema.raw_row_bytes, _MAX_BUFFER_BYTES)
+    max_value_count = 0 if isinstance(request.job, BuildPlan) else MAX_SAMPLE_VALUE_COUNT + MAX_GRID_VALUE_COUNT // 2
+    value_count = min(_MAX_VALUES_PER_ROW_VALUE * row_count * len(schema.columns), max_value_count)
+    return buffer_bytes + int(_BYTES_PER_VALUE * value_count) + MEMORY_BYTES_PER_KEY * key_count
 
 
 def create_training_budget(context: ProcessContext) -> "MemoryBudget":
@@ -41,7 +50,7 @@ def create_training_budget(context: ProcessContext) -> "MemoryBudget":
 class MemoryBudget:
     """A task starts once it fits the budget, or once no other task of its queue holds a reservation.
 
-    A task thus waits only for its own queue. Mergers hold their reservations while they wait for summaries and reports
+    A task thus waits only for its own queue. Mergers hold their reservations while they wait for reports
     on any node, so they must have other queues than those, which wait for no reservation once they run.
     """
 

@@ -1,4 +1,4 @@
-"""Copying model files between processes. The receiver always pulls, in compressed chunks, and verifies the digest."""
+"""Copying model files between processes. The receiver always pulls, in chunks, and verifies the digest."""
 
 import asyncio
 import contextlib
@@ -11,10 +11,10 @@ from functools import partial
 import msgspec
 import xxhash
 
+from draftmark.config import NodeConfig
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.wire.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 from draftmark.rpc import Empty, Method
 from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.storage.hedging import run_hedged
@@ -25,10 +25,9 @@ logger = logging.getLogger(__name__)
 
 TARGET_COPY_COUNT = 3
 MIN_COPY_COUNT = 2
-MAX_PLAIN_FILE_BYTES = 16 << 10  # Such a file travels unencoded: the codec's fixed cost limits the number of tables.
+CHUNK_BYTES = 4 << 20
+_MAX_INLINE_DIGEST_BYTES = 256 << 10  # Hashing this much takes less time than a switch to a thread.
 _PARALLEL_CHUNK_COUNT = 4
-_MAX_CACHED_CHUNK_COUNT = 48
-_CHUNK_CACHE_S = 10.0
 _MAX_CANDIDATE_COUNT = 8
 _MIN_BYTES_PER_S = 5_000_000
 _SUSPICION_S = 20.0
@@ -44,7 +43,7 @@ class RetainRequest(msgspec.Struct, frozen=True):
     is_exhaustive: bool  # Whether the node may delete its other files, after a grace period.
 
 
-READ_MODEL_CHUNK = Method("read_model_chunk", ChunkRequest, bytes, "models")
+READ_MODEL_CHUNK = Method("read_model_chunk_v2", ChunkRequest, bytes, "models")
 # The node copies the file from the reference's holders to its disk.
 COPY_MODEL_FILE = Method("copy_model_file", FileReference, Empty, "training")
 # The response has the digests of all files on the node.
@@ -63,7 +62,7 @@ def compute_copy_timeout_s(size_bytes: int) -> float:
 
 
 async def _compute_file_digest(content: Buffer) -> str:
-    if len(content) <= MAX_PLAIN_FILE_BYTES:
+    if len(content) <= _MAX_INLINE_DIGEST_BYTES:
         return compute_digest(content)
     return await asyncio.to_thread(compute_digest, content)
 
@@ -84,7 +83,7 @@ class SuspectNodes:
 
 
 class FileDownload:
-    """One download from the first holder that answers. `wire_bytes` counts the compressed bytes received."""
+    """One download from the first holder that answers. `wire_bytes` counts the bytes received."""
 
     def __init__(self, context: ProcessContext, reference: FileReference) -> None:
         self.wire_bytes = 0
@@ -93,7 +92,8 @@ class FileDownload:
 
     async def fetch_content(self) -> memoryview:
         """A holder that becomes silent is left for the others, and is waited for only if they fail."""
-        holders, silent_holders = list(self._reference.holders), set()
+        own_id = self._context.config.node_id if isinstance(self._context.config, NodeConfig) else ""
+        holders, silent_holders = sorted(self._reference.holders, key=lambda holder: holder != own_id), set()
         while True:
             holder, first_chunk = await self._fetch_first_chunk(holders)
             transfer = asyncio.create_task(self._fetch_remainder(holder, first_chunk))
@@ -138,7 +138,7 @@ class FileDownload:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no holder serves model file {self._reference.digest}: {failures}")
 
     async def _fetch_remainder(self, holder: str, first_chunk: bytes) -> memoryview:
-        if self._reference.size_bytes <= MAX_PLAIN_FILE_BYTES:
+        if self._reference.size_bytes <= CHUNK_BYTES:
             return memoryview(first_chunk)
         content = memoryview(mmap.mmap(-1, self._reference.size_bytes, flags=mmap.MAP_PRIVATE))
         offsets = iter(range(0, len(content), CHUNK_BYTES))
@@ -146,7 +146,11 @@ class FileDownload:
         async def fetch_chunks() -> None:
             for offset in offsets:
                 chunk = await self._fetch_chunk(holder, offset, 10) if offset else first_chunk
-                await asyncio.to_thread(decode_chunk, chunk, content)
+                if len(chunk) != len(target := content[offset : offset + CHUNK_BYTES]):
+                    raise DraftmarkError(
+                        ErrorCode.CORRUPT_DATA, f"chunk {offset} has {len(chunk)} bytes"
+                    )
+                target[:] = chunk
 
         await gather_or_cancel([fetch_chunks() for _ in range(_PARALLEL_CHUNK_COUNT)])
         return content.toreadonly()
@@ -159,24 +163,11 @@ class FileDownload:
         return chunk
 
 
-class ChunkEncoder:
-    """The gateway hosts fetch a new file at about the same time, so each of its chunks is encoded once for all."""
-
-    def __init__(self) -> None:
-        self._chunks: dict[ChunkRequest, asyncio.Task[bytes]] = {}
-
-    async def encode_chunk(self, request: ChunkRequest, content: memoryview) -> bytes:
-        if len(content) <= MAX_PLAIN_FILE_BYTES:
-            return bytes(content)
-        if (task := self._chunks.get(request)) is None:
-            if request.offset % CHUNK_BYTES or not 0 <= request.offset <= len(content):
-                message = f"offset {request.offset} is not a multiple of {CHUNK_BYTES} within {len(content)} bytes"
-                raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
-            if len(self._chunks) >= _MAX_CACHED_CHUNK_COUNT:
-                del self._chunks[next(iter(self._chunks))]
-            task = self._chunks[request] = asyncio.create_task(asyncio.to_thread(encode_chunk, content, request.offset))
-            asyncio.get_running_loop().call_later(_CHUNK_CACHE_S, self._chunks.pop, request, None)
-        return await asyncio.shield(task)
+def slice_chunk(content: memoryview, offset: int) -> bytes:
+    if offset % CHUNK_BYTES or not 0 <= offset <= len(content):
+        message = f"offset {offset} is not a multiple of {CHUNK_BYTES} within {len(content)} bytes"
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+    return bytes(content[offset : offset + CHUNK_BYTES])
 
 
 def order_holders(
@@ -214,6 +205,17 @@ class FileDistributor:
         source = FileReference(digest, len(content), (self._context.node_config.node_id,))
         return await self._create_copies(source, [], memoryview(content), copy_count)
 
+    async def store_locally(self, content: bytes) -> FileReference:
+        node_id, digest = self._context.node_config.node_id, await _compute_file_digest(content)
+        source = FileReference(digest, len(content), (node_id,))
+        if not await self._start_copy(node_id, source, memoryview(content)):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} did not store model file {digest}")
+        return source
+
+    async def complete_copies(self, reference: FileReference) -> FileReference:
+        """Return once enough nodes hold a file whose `holders` are too few."""
+        return await self._create_copies(reference, list(reference.holders), None, TARGET_COPY_COUNT)
+
     async def repair_file(self, reference: FileReference, active_ids: Collection[str]) -> FileReference:
         """Add copies of a file. Of its holders, only one per zone among `active_ids` counts and remains."""
         nodes = self._context.topology.nodes
@@ -229,10 +231,7 @@ class FileDistributor:
         while len(holders) < MIN_COPY_COUNT and (candidates or copies):
             while candidates and len(holders) + len(copies) < copy_count:
                 node_id = candidates.pop(0)
-                task = asyncio.create_task(self._copy_file(node_id, source))
-                copies[task] = node_id
-                self._offers[task] = (source.digest, content)
-                task.add_done_callback(self._offers.pop)
+                copies[self._start_copy(node_id, source, content)] = node_id
             done, _ = await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 node_id = copies.pop(task)
@@ -244,6 +243,12 @@ class FileDistributor:
         holders.sort(key=lambda node_id: node_id == self._context.node_config.node_id)
         # A copy that is still in progress is listed last; the audit notices if it never completes.
         return FileReference(source.digest, source.size_bytes, (*holders, *copies.values()))
+
+    def _start_copy(self, node_id: str, source: FileReference, content: memoryview | None) -> asyncio.Task[bool]:
+        task = asyncio.create_task(self._copy_file(node_id, source))
+        self._offers[task] = (source.digest, content)
+        task.add_done_callback(self._offers.pop)
+        return task
 
     def _choose_candidates(self, holders: list[str]) -> list[str]:
         nodes = self._context.topology.nodes

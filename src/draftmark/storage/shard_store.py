@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import RowChunk, decode_chunk
@@ -47,7 +48,13 @@ from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
 from draftmark.storage.segments import Segment, limit_chunk_rows
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
-from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
+from draftmark.storage.tombstones import (
+    add_tombstone_columns,
+    bound_deleted_rows,
+    find_deleted_rows,
+    find_live_rows,
+    widen_schema,
+)
 
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
 RECENT_ROWS_US = 4_000_000
@@ -241,6 +248,22 @@ class ShardStore:
 
         return count_rows
 
+    def open_time_limit_finder(
+        self, schema: TableSchema, after_tick: int, through_tick: int
+    ) -> Callable[[], tuple[int, int] | None]:
+        """Return a function that gives, in any thread, inclusive limits of the times of the rows, or None."""
+        segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
+
+        def find_time_limits() -> tuple[int, int] | None:
+            if schema.time_column is None:
+                return None
+            times = [time for segment in segments for time in segment.info.time_bounds or ()]
+            for rows in _read_blocks(schema, blocks, [schema.time_column], _ALL_ROWS, []):
+                times += pc.min_max(rows[0].cast(pa.int64())).as_py().values()
+            return (min(times), max(times)) if times else None
+
+        return find_time_limits
+
     def has_rows(self, table_id: str, after_tick: int, through_tick: int) -> bool:
         """Return whether a segment or a block overlaps (after_tick, through_tick]."""
         return after_tick < through_tick and any(self._select_rows(table_id, after_tick, through_tick))
@@ -297,6 +320,25 @@ class ShardStore:
         """
         chunks = self.select_rows(schema, after_tick, through_tick, columns, predicate, add_read_rows, is_packed=False)
         return map(decode_chunk, chunks)
+
+    def read_deleted_rows(
+        self, schema: TableSchema, deletion_count: int, after_tick: int, through_tick: int
+    ) -> Iterator[pa.Table]:
+        """Like `read_rows`, but return the rows that the tombstones in (deletion_count, schema.deletion_count] remove.
+
+        Only tombstones that apply through `through_tick` count. If they may have been purged, there are no rows.
+        """
+        tombstones = [
+            each
+            for each in self._select_tombstones(schema)
+            if each.number > deletion_count and each.through_tick >= through_tick
+        ]
+        if not tombstones or deletion_count < self._state.purged_counts.get(schema.table_id, 0):
+            return iter(())
+        earlier = msgspec.structs.replace(schema, deletion_count=deletion_count)
+        candidates = self.read_rows(earlier, after_tick, through_tick, None, bound_deleted_rows(tombstones))
+        masked = ((rows, find_deleted_rows(tombstones, rows)) for rows in candidates)
+        return (filter_table(rows, mask) for rows, mask in masked if mask is not None and mask.any())
 
     def select_rows(
         self,

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.scan.predicates import collect_columns, has_expressions, match_rows
 from draftmark.schema import TableSchema
@@ -33,6 +34,22 @@ def find_live_rows(tombstones: Sequence[AddTombstone], rows: pa.Table, ticks: np
             is_active &= match_rows(_omit_expressions(tombstone.predicate), rows)
         is_live &= ~(is_active & match_rows(tombstone.predicate, rows, is_active))
     return is_live
+
+
+def find_deleted_rows(tombstones: Sequence[AddTombstone], rows: pa.Table) -> np.ndarray | None:
+    """Return the mask of the `rows` that a tombstone matches, or None if they lack a column of a predicate.
+
+    Each of `tombstones` applies to the tick of every row, and no earlier tombstone matches a row.
+    """
+    if len(add_tombstone_columns(rows.column_names, tombstones)) > rows.num_columns:
+        return None
+    timeless = [replace(each, after_tick=-1, through_tick=0) for each in tombstones]
+    return ~find_live_rows(timeless, rows, np.zeros(rows.num_rows, np.int64))
+
+
+def bound_deleted_rows(tombstones: Sequence[AddTombstone]) -> Predicate:
+    """Return a predicate without expressions that all rows of `tombstones` match."""
+    return Or(tuple(_omit_expressions(each.predicate) for each in tombstones))
 
 
 def _omit_expressions(predicate: Predicate) -> Predicate:

@@ -21,16 +21,18 @@ _PROBE_ROW_COUNT = 100_000
 
 class SharedPlan(NamedTuple):
     plan: Plan
-    reference: Reference
+    reference: Reference | None  # None for the initial plan, which has no file: its synopses are self-contained.
     sampled_row_bytes: float  # The expected encoded size of a sampled row.
     min_grid_row_bytes: float = 0.0  # What one entry for each stratum adds to a window's file, per row of the window.
+    planned_row_count: int = 0  # The table's rows when a streaming plan was made. 0 for other plans.
 
 
 class _PlanMessage(msgspec.Struct, array_like=True):
     plan: Plan
     sampled_row_bytes: float
     reference: bytes
-    min_grid_row_bytes: float = 0.0
+    min_grid_row_bytes: float
+    planned_row_count: int
 
 
 def share_plan(plan: Plan, pilot: pa.Table, counts: Synopsis) -> SharedPlan:
@@ -62,8 +64,9 @@ def encode_plan(shared: SharedPlan) -> bytes:
         for each in shared.plan.stratum_sets
     ]
     plan = replace(shared.plan, structure=NO_STRUCTURE, dictionaries={}, stratum_sets=tuple(sets))
-    reference_data = encode_reference(shared.reference)
-    return pack_arrays(_PlanMessage(plan, shared.sampled_row_bytes, reference_data, shared.min_grid_row_bytes))
+    assert shared.reference is not None
+    sizes = shared.min_grid_row_bytes, shared.planned_row_count
+    return pack_arrays(_PlanMessage(plan, shared.sampled_row_bytes, encode_reference(shared.reference), *sizes))
 
 
 def decode_plan(data: bytes) -> SharedPlan:
@@ -76,4 +79,4 @@ def decode_plan(data: bytes) -> SharedPlan:
         sets.append(replace(each, tiers=tuple(tiers)))
     header = reference.header
     plan = replace(plan, structure=header.structure, dictionaries=header.dictionaries, stratum_sets=tuple(sets))
-    return SharedPlan(plan, reference, message.sampled_row_bytes, message.min_grid_row_bytes)
+    return SharedPlan(plan, reference, message.sampled_row_bytes, message.min_grid_row_bytes, message.planned_row_count)

@@ -1,0 +1,71 @@
+"""The sampling level and the grid size of one model file. They never depend on a sample's random draw."""
+
+import math
+
+import msgspec
+from msgspec.structs import replace
+
+from draftmark.model.fitting import policy
+from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
+from draftmark.model.fitting.messages import SharedPlan
+from draftmark.model.fitting.sampling import choose_level, compute_expected_count
+from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.synopsis.parts import Synopsis
+from draftmark.schema import TableSchema
+
+# A merger holds about three decoded copies of a file, with up to 8 bytes a value.
+MAX_SAMPLE_VALUE_COUNT = 48_000_000
+MAX_GRID_VALUE_COUNT = 24_000_000
+
+
+class FileLimits(msgspec.Struct, frozen=True):
+    level: int
+    value_count: float  # Of the grids, beyond one entry a stratum.
+
+
+def scale_settings(
+    schema: TableSchema, row_count: int, max_bytes: int | None, settings: FittingSettings
+) -> FittingSettings:
+    """Return `settings` with shares of the raw bytes under which the files of `row_count` rows take `max_bytes`."""
+    full_bytes = settings.file_share * schema.raw_row_bytes * row_count
+    if max_bytes is None or max_bytes >= full_bytes:
+        return settings
+    scale = max(max_bytes, 1) / full_bytes
+    return replace(settings, file_share=scale * settings.file_share, grid_share=scale * settings.grid_share)
+
+
+def choose_file_limits(
+    schema: TableSchema,
+    shared: SharedPlan,
+    row_count: int,
+    table_row_count: int,
+    max_bytes: int | None,
+    settings: FittingSettings,
+) -> FileLimits:
+    """Return the limits of a file with `row_count` rows. `max_bytes` is the limit of all files of the table."""
+    table_row_count = max(table_row_count, row_count)
+    scaled = scale_settings(schema, table_row_count, max_bytes, settings)
+    max_rate = MAX_SAMPLE_VALUE_COUNT / (len(schema.columns) * max(row_count, 1))
+    level = max(
+        policy.choose_sample_level(schema, shared, table_row_count, scaled),
+        choose_level(shared.plan.size_function.code_shares, max_rate),
+    )
+    budget = policy.choose_settled_budget(schema, row_count, scaled)
+    value_count = math.inf if scaled is settings else budget.value_count
+    return FileLimits(level, min(value_count, MAX_GRID_VALUE_COUNT))
+
+
+def compute_max_row_count(
+    schema: TableSchema, shared: SharedPlan, table_row_count: int, settings: FittingSettings
+) -> int:
+    """Return the most rows of a file that has the table's sampling rate."""
+    level = policy.choose_sample_level(schema, shared, table_row_count, settings)
+    rate = compute_expected_count(shared.plan.size_function.code_shares, level)
+    return int(MAX_SAMPLE_VALUE_COUNT / (len(schema.columns) * rate))
+
+
+def reduce_synopsis(synopsis: Synopsis, limits: FileLimits, settings: FittingSettings) -> Synopsis:
+    synopsis = thin_sample(synopsis, limits.level)
+    tiers = (tier for stratum_set in synopsis.stratum_sets for tier in stratum_set.tiers)
+    value_count = sum(tier.totals.values[1:].size + (tier.bins.values.size if tier.bins else 0) for tier in tiers)
+    return coarsen_grids(synopsis, limits.value_count, settings) if value_count > limits.value_count else synopsis

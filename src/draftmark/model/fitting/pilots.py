@@ -1,0 +1,117 @@
+"""Makes a plan from what the hosts report: parts of a pilot sample, and the rows of each stratum."""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import msgspec
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.model.fitting import policy
+from draftmark.model.fitting.files import EncodedFile
+from draftmark.model.fitting.folding import fit_synopsis
+from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, compute_max_row_count
+from draftmark.model.fitting.merging import merge_synopses
+from draftmark.model.fitting.messages import SharedPlan, encode_plan
+from draftmark.model.fitting.plan import NO_STRUCTURE, Plan
+from draftmark.model.fitting.planning import choose_pilot_rate, create_counting_plan, draw_pilot
+from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
+from draftmark.model.fitting.resolutions import Budget
+from draftmark.model.fitting.sampling import clear_sample
+from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.fitting.time_buckets import MAX_WIDTH
+from draftmark.model.synopsis.parts import Grid, StratumSet, Synopsis, Tier
+from draftmark.schema import TableSchema
+from draftmark.table_sizes import measure_decoded_table
+
+_COUNTS_FORMAT = ReportFormat(is_delta=True, host_count=1)  # Under the initial plan.
+_MAX_PILOT_BYTES = 128 << 20
+_WRITE_OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False, unify_dictionaries=True)
+_READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
+
+
+class _PilotReport(msgspec.Struct, frozen=True, array_like=True):
+    rows: bytes  # An Arrow stream.
+    counts: bytes  # A report in _COUNTS_FORMAT.
+
+
+class PlanScope(NamedTuple):
+    table_row_count: int
+    host_count: int
+    reporter_count: int
+    settled_window_count: int = 0  # 0 for a streaming plan.
+
+
+class PlanFile(NamedTuple):
+    content: bytes
+    window_row_count: int
+    max_window_row_count: int
+
+
+def draw_pilot_report(
+    schema: TableSchema, row_count: int, chunks: Iterable[pa.Table], seed: int, settings: FittingSettings
+) -> bytes:
+    """Return the report on some of `row_count` rows. Long rows get a lower rate, which bounds its bytes."""
+    rate, parts = choose_pilot_rate(schema, row_count, settings), [schema.to_arrow().empty_table()]
+
+    def draw_parts() -> Iterator[pa.Table]:
+        for index, chunk in enumerate(chunks):
+            total_bytes = measure_decoded_table(chunk) * row_count / max(len(chunk), 1)
+            parts.append(draw_pilot(schema, [chunk], min(rate, _MAX_PILOT_BYTES / max(total_bytes, 1)), seed ^ index))
+            yield chunk
+
+    counts = fit_report(schema, create_initial_plan(schema, settings), _COUNTS_FORMAT, draw_parts(), seed, settings)
+    with pa.ipc.new_stream(sink := pa.BufferOutputStream(), parts[0].schema, options=_WRITE_OPTIONS) as writer:
+        writer.write(pa.concat_tables(parts).combine_chunks())
+    return msgspec.msgpack.encode(_PilotReport(sink.getvalue().to_pybytes(), counts))
+
+
+class Pilot:
+    """The sum of the hosts' reports."""
+
+    def __init__(self, schema: TableSchema, settings: FittingSettings) -> None:
+        self._initial, self._settings = create_initial_plan(schema, settings), settings
+        self.rows = schema.to_arrow().empty_table()
+        self.counts = fit_synopsis(schema, self._initial.plan, [])
+
+    def add_report(self, content: bytes) -> None:
+        report = msgspec.msgpack.decode(content, type=_PilotReport)
+        self.rows = pa.concat_tables([self.rows, pa.ipc.open_stream(report.rows, options=_READ_OPTIONS).read_all()])
+        self.counts = add_reports(self.counts, [report.counts], self._initial, _COUNTS_FORMAT, self._settings)
+
+
+def create_plan_file(pilot: Pilot, scope: PlanScope, previous: Plan | None, settings: FittingSettings) -> PlanFile:
+    """The plan keeps the structure of `previous` if that still fits. It never sees the draw of a file's sample."""
+    rows, counts, schema = pilot.rows.combine_chunks(), pilot.counts, pilot.counts.schema
+    table_row_count, is_streaming = max(scope.table_row_count, counts.row_count, 1), not scope.settled_window_count
+    counting_plan = create_counting_plan(schema, rows, settings, is_streaming, previous)
+    window_row_count = policy.choose_window_row_count(table_row_count, scope.reporter_count, settings)
+
+    def create_shared_plan() -> SharedPlan:
+        if not is_streaming:
+            budget = _choose_settled_budget(schema, counts.row_count, scope, settings)
+            return policy.create_shared_plan(counting_plan, rows, counts, budget, table_row_count, settings)
+        sizes = table_row_count, window_row_count, scope.host_count, scope.reporter_count
+        budget = policy.choose_streaming_budget(schema, *sizes, settings)
+        budget = budget._replace(duration=budget.duration * table_row_count / max(counts.row_count, 1))
+        shared = policy.create_shared_plan(counting_plan, rows, counts, budget, 2 * table_row_count, settings)
+        return shared._replace(planned_row_count=table_row_count)
+
+    shared = create_shared_plan()
+    max_row_count = compute_max_row_count(schema, shared, table_row_count, settings)
+    if is_streaming and window_row_count > max_row_count:
+        window_row_count = max_row_count
+        shared = create_shared_plan()
+        max_row_count = compute_max_row_count(schema, shared, table_row_count, settings)
+    return PlanFile(encode_plan(shared), min(window_row_count, max_row_count), max_row_count)
+
+
+def _choose_settled_budget(schema: TableSchema, row_count: int, scope: PlanScope, settings: FittingSettings) -> Budget:
+    budget, window_count = policy.choose_settled_budget(schema, row_count, settings), scope.settled_window_count
+    value_count = min(budget.value_count / window_count, MAX_GRID_VALUE_COUNT / 2)
+    is_full = scope.host_count <= settings.max_full_host_count
+    if not is_full:
+        report_bytes = settings.report_share * schema.raw_row_bytes * row_count / window_count
+        value_count = min(value_count, report_bytes / (scope.reporter_count * settings.report_value_bytes))
+    return budget._replace(value_count=value_count, window_count=window_count, has_all_extremes=is_full)

@@ -1,0 +1,76 @@
+"""Reports: the encoded synopses that hosts fit to disjoint rows, and their sum."""
+
+from collections.abc import Iterable
+from functools import lru_cache
+from itertools import chain
+
+import msgspec
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.model.coding.synopsis_format import LOSSLESS, Precision, decode_synopsis, encode_synopsis
+from draftmark.model.fitting.folding import fit_synopsis
+from draftmark.model.fitting.merging import merge_synopses
+from draftmark.model.fitting.messages import SharedPlan
+from draftmark.model.fitting.plan import Plan
+from draftmark.model.fitting.planning import create_counting_plan, create_delta_plan
+from draftmark.model.fitting.policy import choose_precision
+from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.synopsis.parts import Synopsis
+from draftmark.schema import TableSchema
+
+_INITIAL_SAMPLED_ROW_SHARE = 0.2  # The expected encoded size of a sampled row, relative to its raw bytes.
+
+
+class ReportFormat(msgspec.Struct, frozen=True):
+    """What all reports of one job share, besides their plan."""
+
+    is_delta: bool
+    host_count: int  # With many hosts, reports have less detail.
+    level: int | None = None  # Of the sample. With None, none is drawn.
+    is_lossless: bool = False  # A delta always is.
+
+    def derive_plan(self, shared: SharedPlan, settings: FittingSettings) -> Plan:
+        return create_delta_plan(shared.plan, self.host_count, settings) if self.is_delta else shared.plan
+
+
+@lru_cache(1024)
+def create_initial_plan(schema: TableSchema, settings: FittingSettings) -> SharedPlan:
+    """Return the plan of deltas before any row is known. It has no bins, and samples uniformly."""
+    plan = create_counting_plan(schema, schema.to_arrow().empty_table(), settings)
+    sampled_row_bytes = _INITIAL_SAMPLED_ROW_SHARE * schema.raw_row_bytes
+    return SharedPlan(create_delta_plan(plan, 1, settings), None, sampled_row_bytes)
+
+
+def fit_report(
+    schema: TableSchema,
+    shared: SharedPlan,
+    report_format: ReportFormat,
+    chunks: Iterable[pa.Table],
+    seed: int,
+    settings: FittingSettings,
+) -> bytes:
+    """`seed`, in [0, 2 ** 64), decides the sample and the dither. It must be drawn anew for every call."""
+    synopsis = fit_synopsis(schema, report_format.derive_plan(shared, settings), chunks, report_format.level, seed)
+    is_lossless = report_format.is_delta or report_format.is_lossless
+    precision = LOSSLESS if is_lossless else choose_precision(report_format.host_count, settings)
+    return encode_under_plan(synopsis, shared, precision, seed)
+
+
+def encode_under_plan(synopsis: Synopsis, shared: SharedPlan, precision: Precision, seed: int) -> bytes:
+    """If the table has the plan's columns, the message omits the schema, and decodes with that of the plan."""
+    if shared.reference and synopsis.schema.columns == shared.reference.header.schema.columns:
+        synopsis = replace(synopsis, schema=shared.reference.header.schema)
+    return encode_synopsis(synopsis, precision, seed, shared.reference)
+
+
+def add_reports(
+    total: Synopsis | None,
+    reports: Iterable[bytes],
+    shared: SharedPlan,
+    report_format: ReportFormat,
+    settings: FittingSettings,
+) -> Synopsis:
+    """Return the sum of `total` and `reports`, of which one at a time is decoded."""
+    synopses = chain([total] if total else [], (decode_synopsis(data, shared.reference) for data in reports))
+    return merge_synopses(synopses, report_format.derive_plan(shared, settings).stratum_sets)
