@@ -4,7 +4,6 @@ import msgspec
 
 from draftmark.controller.model_messages import BuildModelRequest, BuildResult, ShardRows, TrainingQueue
 from draftmark.model.fitting.limits import FileLimits
-from draftmark.model.fitting.pilots import PilotFormat
 from draftmark.model.fitting.reports import ReportFormat
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_files import FileReference

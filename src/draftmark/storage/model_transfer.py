@@ -147,9 +147,7 @@ class FileDownload:
             for offset in offsets:
                 chunk = await self._fetch_chunk(holder, offset, 10) if offset else first_chunk
                 if len(chunk) != len(target := content[offset : offset + CHUNK_BYTES]):
-                    raise DraftmarkError(
-                        ErrorCode.CORRUPT_DATA, f"chunk {offset} has {len(chunk)} bytes"
-                    )
+                    raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"chunk {offset} has {len(chunk)} bytes")
                 target[:] = chunk
 
         await gather_or_cancel([fetch_chunks() for _ in range(_PARALLEL_CHUNK_COUNT)])

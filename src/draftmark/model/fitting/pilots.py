@@ -1,27 +1,20 @@
 """Makes a plan from what the hosts report: parts of a pilot sample, and the rows of each stratum."""
 
-import itertools
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
-from msgspec.structs import replace
 
 from draftmark.model.fitting import policy
-from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, compute_max_row_count
-from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.messages import SharedPlan, encode_plan
-from draftmark.model.fitting.plan import NO_STRUCTURE, Plan
+from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.planning import choose_pilot_rate, create_counting_plan, draw_pilot
 from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
 from draftmark.model.fitting.resolutions import Budget
-from draftmark.model.fitting.sampling import clear_sample
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.model.fitting.time_buckets import MAX_WIDTH
-from draftmark.model.synopsis.parts import Grid, StratumSet, Synopsis, Tier
 from draftmark.schema import TableSchema
 from draftmark.table_sizes import measure_decoded_table
 
@@ -96,7 +89,11 @@ def create_plan_file(pilot: Pilot, scope: PlanScope, previous: Plan | None, sett
         budget = policy.choose_streaming_budget(schema, *sizes, settings)
         budget = budget._replace(duration=budget.duration * table_row_count / max(counts.row_count, 1))
         shared = policy.create_shared_plan(counting_plan, rows, counts, budget, 2 * table_row_count, settings)
-        return shared._replace(planned_row_count=table_row_count)
+        if len(rows):
+            return shared._replace(planned_row_count=table_row_count)
+        # Such a plan has measured no sampled row, and expires with its first window.
+        sampled_row_bytes = create_initial_plan(schema, settings).sampled_row_bytes
+        return shared._replace(sampled_row_bytes=sampled_row_bytes, planned_row_count=1)
 
     shared = create_shared_plan()
     max_row_count = compute_max_row_count(schema, shared, table_row_count, settings)

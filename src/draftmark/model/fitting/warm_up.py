@@ -1,6 +1,5 @@
 """Compilation of the fitting and coding kernels ahead of the first job."""
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -8,7 +7,7 @@ from draftmark.column_types import ColumnType
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.limits import FileLimits, reduce_synopsis
 from draftmark.model.fitting.messages import decode_plan
-from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
+from draftmark.model.fitting.reports import ReportFormat, add_reports, fit_report
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.schema import Column, TableSchema
 
