@@ -1,6 +1,5 @@
 """Finds the models that deletions or retention make obsolete, and the rows of their replacements."""
 
-import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -11,7 +10,7 @@ from draftmark.controller.clock import ClockRecord
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
-from draftmark.controller.view import AppliedDeletions, Cut, ModelRecord, RowRange, SubtractionBase, TableView
+from draftmark.controller.view import AppliedDeletions, ModelRecord, RowRange, SubtractionBase, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
@@ -33,7 +32,7 @@ class RowChange:
         planned = [rows for rows, _ in self.replacements]
         return any(
             clock.measure_span_us(rows.start.tick, rows.end.tick) > self.max_span_us
-            and len(_split_range(rows, self.split_ticks)) > 1
+            and len(rows.split_ticks(self.split_ticks)) > 1
             for rows in (model.rows for model in table.models if model.rows not in planned)
         )
 
@@ -93,7 +92,7 @@ async def plan_row_change(
         max_span_us = step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
         ages_us = range(schema.retention_us, 0, -step_us)
         split_ticks = sorted({clock.compute_split_tick(tick, age_us) for age_us in ages_us})
-    splits = [(model.rows, _split_range(model.rows, split_ticks)) for model in table.models]
+    splits = [(model.rows, model.rows.split_ticks(split_ticks)) for model in table.models]
     schemas = {schema.table_id: replace(table, deletions=deletions).get_model_schema(schema)}
     ranges = [(schema.table_id, part) for _, parts in splits for part in parts]
     row_counts = iter(await count_rows(context, schemas, ranges, shard_ids))
@@ -110,13 +109,3 @@ async def plan_expiry(context: ProcessContext, schema: TableSchema, table: Table
     row_counts = await count_rows(context, schemas, ranges, list(context.topology.shards))
     replacements = [(rows, [replace(rows, row_count=count)]) for rows, count in zip(obsolete, row_counts, strict=True)]
     return RowChange(table.deletions, table.retention_us, replacements, [], math.inf, tick)
-
-
-def _split_range(rows: RowRange, ticks: list[int]) -> list[RowRange]:
-    """Split `rows` at the ascending `ticks`. The row count of each part is an upper bound."""
-    cuts = [
-        Cut(tick, {shard_id: min(tick, covered) for shard_id, covered in rows.end.lagging_ticks.items()})
-        for tick in ticks
-        if rows.start.tick < tick < rows.end.tick
-    ]
-    return [RowRange(start, end, rows.row_count) for start, end in itertools.pairwise([rows.start, *cuts, rows.end])]

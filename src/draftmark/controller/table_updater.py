@@ -22,9 +22,9 @@ from draftmark.controller.key_limit import (
     estimate_key_counts,
     plan_budget_coarsenings,
 )
+from draftmark.controller.missing_models import MissingModelInspector
 from draftmark.controller.model_budget import compute_table_limits
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
-from draftmark.controller.time_limits import TimeLimitFinder
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, TableView
@@ -119,7 +119,7 @@ class TableUpdater:
             for _ in range(2)
         )
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
-        self._time_limits = TimeLimitFinder(context, expedite_tick)
+        self._inspector = MissingModelInspector(context, expedite_tick)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._budget_coarsenings: dict[str, Coarsening | None] = {}  # By table id, for the next tick.
         self._row_changes: dict[str, asyncio.Task[RowChange | None]] = {}  # By table id.
@@ -127,7 +127,7 @@ class TableUpdater:
 
     async def close(self) -> None:
         await cancel_tasks(self._row_changes.values())
-        await self._time_limits.close()
+        await self._inspector.close()
         for pipeline in (self._served, self._successors):
             await pipeline.trainer.close()
             await pipeline.deltas.close()
@@ -153,7 +153,7 @@ class TableUpdater:
 
     def cancel_jobs(self, table_id: str) -> None:
         self._served.cancel_jobs(table_id)
-        self._time_limits.cancel_search(table_id)
+        self._inspector.cancel_inspection(table_id)
         self._cancel_successor_jobs(table_id)
 
     def invalidate_models(
@@ -222,7 +222,8 @@ class TableUpdater:
         if successor and (self._is_successor_ready(table, successor) or self._has_excess_keys(table)):
             table = self._promote_successor(schema, table, successor, cut)
         self._start_row_change(schema, table, cut)
-        table = self._time_limits.update_table(schema, table, cut)
+        if schema.table_id not in self._row_changes:  # A row change needs the ranges that it was planned for.
+            table = self._inspector.update_table(schema, table, cut)
         return replace(
             table, has_overdue_rows=has_overdue_rows and self._served.find_overdue_tick(schema, table, cut) > 0
         )

@@ -4,7 +4,8 @@ The coordinator holds one small ViewRecord. It names a manifest file, which list
 """
 
 import functools
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import itertools
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 from typing import Any, TypeVar
 
@@ -62,6 +63,15 @@ class RowRange(msgspec.Struct, frozen=True, array_like=True):
     def trim_start(self, tick: int) -> "RowRange":
         """Return the range without its rows through `tick`, which only lagging shards have. `row_count` stays."""
         return RowRange(self.start.advance_lagging_ticks(tick), self.end.advance_lagging_ticks(tick), self.row_count)
+
+    def split_ticks(self, ticks: Iterable[int]) -> "list[RowRange]":
+        """Split the range at the ascending `ticks`. The row count of each part is an upper bound."""
+        cuts = [
+            Cut(tick, {shard_id: min(tick, covered) for shard_id, covered in self.end.lagging_ticks.items()})
+            for tick in ticks
+            if self.start.tick < tick < self.end.tick
+        ]
+        return [RowRange(*ends, self.row_count) for ends in itertools.pairwise([self.start, *cuts, self.end])]
 
     def contains_range(self, other: "RowRange") -> bool:
         return self.start.tick <= other.start.tick and other.end.tick <= self.end.tick
