@@ -8,7 +8,8 @@ from draftmark.coordinator.records import TICK_KEY, encode_record, get_table_key
 from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
-from draftmark.node import model_builder
+from draftmark.model.fitting import files
+from draftmark.node.delta_fetcher import DeltaFetcher
 from draftmark.replication.client import ShardClient
 from tests.views.harness import (
     TIMEOUT_S,
@@ -29,7 +30,7 @@ async def count_stored_rows(cluster, schema):
 
 
 def test_every_row_is_counted_once_through_training_failover_and_restart(tmp_path, monkeypatch):
-    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 300_000)
+    monkeypatch.setattr(training_policy, "MAX_WINDOW_AGE_US", 300_000)
     monkeypatch.setattr(training, "_MAX_DIRECT_SWAP_BYTES", 0)
 
     async def scenario(cluster):
@@ -55,9 +56,7 @@ def test_every_row_is_counted_once_through_training_failover_and_restart(tmp_pat
     run_scenario(tmp_path, scenario)
 
 
-def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(tmp_path, monkeypatch):
-    monkeypatch.setattr(training_policy, "MIN_SPLIT_PIECE_ROW_COUNT", 1000)
-
+def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(tmp_path):
     async def scenario(cluster):
         schema = await cluster.create_table()
         await cluster.views.optimize_table(schema, TIMEOUT_S)
@@ -80,7 +79,7 @@ def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(t
 
 
 def test_optimize_reports_a_training_error(tmp_path, monkeypatch):
-    monkeypatch.setattr(model_builder.WindowMerger, "request_reports", lambda *_: 1 / 0)
+    monkeypatch.setattr(files, "has_plan_expired", lambda *_: 1 / 0)
     monkeypatch.setattr(job_retries, "STUCK_FAILURE_COUNT", 1)
 
     async def scenario(cluster):
@@ -129,10 +128,12 @@ def test_unreachable_shard_is_labelled_and_its_rows_appear_when_it_returns(tmp_p
 
 
 def test_delta_that_omits_rows_is_never_served_and_affects_only_its_table(tmp_path, monkeypatch):
-    merge_deltas, faulty_names = model_builder.merge_deltas, {"faulty"}
-    monkeypatch.setattr(
-        model_builder, "merge_deltas", lambda schema, parts: merge_deltas(schema, parts[schema.name in faulty_names :])
-    )
+    fetch_deltas, faulty_names = DeltaFetcher.fetch_deltas, {"faulty"}
+
+    async def omit_report(fetcher, request, task):
+        return (await fetch_deltas(fetcher, request, task))[request.schema.name in faulty_names :]
+
+    monkeypatch.setattr(DeltaFetcher, "fetch_deltas", omit_report)
 
     async def scenario(cluster):
         faulty, healthy = await cluster.create_table("faulty"), await cluster.create_table("healthy")
@@ -147,12 +148,13 @@ def test_delta_that_omits_rows_is_never_served_and_affects_only_its_table(tmp_pa
     run_scenario(tmp_path, scenario)
 
 
-def test_model_files_are_repaired_from_a_copy_or_rebuilt_from_rows(tmp_path):
+@pytest.mark.parametrize("field", ["file", "plan"])
+def test_model_and_plan_files_are_repaired_from_a_copy_or_rebuilt_from_rows(tmp_path, field):
     async def scenario(cluster):
         schema = await cluster.create_table()
         await cluster.insert_rows(schema, 30_000)
         await cluster.views.optimize_table(schema, TIMEOUT_S)
-        digest = (await cluster.read_manifest()).tables[schema.table_id].models[0].file.digest
+        digest = getattr((await cluster.read_manifest()).tables[schema.table_id].models[0], field).digest
 
         async def has_copies(copy_count):
             return len(cluster.find_copies(digest)) >= copy_count

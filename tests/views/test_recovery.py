@@ -5,12 +5,12 @@ import asyncio
 import msgspec
 
 from draftmark.cluster import admin
-from draftmark.controller import deltas, file_audit, handover, training_policy
+from draftmark.controller import deltas, file_audit, handover, remote_tasks, training_policy
+from draftmark.controller import view as view_module
 from draftmark.controller.health import assess_training, count_dependent_files
-from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
+from draftmark.controller.view import MODEL_FORMAT_VERSION, VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.ingest.messages import DROP_ROWS, DropRowsRequest
-from draftmark.model import container
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
 from draftmark.storage import model_transfer
@@ -71,9 +71,10 @@ def test_models_of_an_older_format_are_retrained_from_rows(tmp_path, monkeypatch
         await cluster.views.optimize_table(schema, TIMEOUT_S)
         await cluster.acquire_view(await cluster.insert_rows(schema, 7))
         await cluster.restart_nodes()
-        monkeypatch.setattr(container, "FORMAT_VERSION", container.FORMAT_VERSION + 1)
+        for module in (view_module, remote_tasks):
+            monkeypatch.setattr(module, "MODEL_FORMAT_VERSION", MODEL_FORMAT_VERSION + 1)
         with monkeypatch.context() as patch:
-            patch.setattr(training_policy.TrainingPolicy, "plan_background", lambda *_: [])
+            patch.setattr(training_policy.TrainingPolicy, "plan_jobs", lambda *_: [])
             view = await cluster.acquire_view(await cluster.insert_rows(schema, 1))
             statistics = view.get_table_statistics(schema)
             assert (statistics.training_state, statistics.rebuilding_row_count) == ("rebuilding", 20_007)
@@ -81,7 +82,7 @@ def test_models_of_an_older_format_are_retrained_from_rows(tmp_path, monkeypatch
         await wait_for_row_count(cluster.views, schema, 20_008)
         table = (await cluster.read_manifest()).tables[schema.table_id]
         assert assess_training(table) == ("ok", None)
-        assert {model.format_version for model in table.models} == {container.FORMAT_VERSION}
+        assert {model.format_version for model in table.models} == {MODEL_FORMAT_VERSION + 1}
 
     run_scenario(tmp_path, scenario)
 
@@ -164,7 +165,7 @@ def test_audit_adds_a_host_when_all_copies_share_one(tmp_path, monkeypatch):
             schema = await cluster.create_table()
 
             async def count_hosts():
-                (file,) = (await cluster.read_manifest()).iterate_files()
+                file = (await cluster.read_manifest()).tables[schema.table_id].models[0].file
                 holders = {path.parts[-3] for path in cluster.find_copies(file.digest)}.intersection(file.holders)
                 return len({cluster.context.topology.nodes[node_id].host_id for node_id in holders})
 

@@ -44,7 +44,6 @@ async def count_exactly(run_sql):
 def suspend_rebuilds(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(TrainingPolicy, "_plan_rebuilds", lambda *_: [])
-        patch.setattr(TrainingPolicy, "_plan_idle", lambda *_: [])
         yield
 
 

@@ -17,7 +17,7 @@ from draftmark.controller.model_messages import (
     TaskHeartbeat,
     TaskOutput,
 )
-from draftmark.controller.view import ModelKind, ModelRecord
+from draftmark.controller.view import MODEL_FORMAT_VERSION, ModelKind, ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
@@ -68,6 +68,7 @@ def create_model_record(request: BuildModelRequest, result: BuildResult, kind: M
         kind,
         result.file,
         result.plan,
+        MODEL_FORMAT_VERSION,
         key_sketch=result.key_sketch,
         time_limits=result.time_limits,
         max_row_bytes=request.max_bytes and request.max_bytes / request.table_row_count,
