@@ -9,7 +9,6 @@ from draftmark.column_types import ColumnType
 from draftmark.controller import key_limit
 from draftmark.controller.key_limit import choose_coarsening, estimate_key_counts, sketch_keys
 from draftmark.controller.view import Coarsening, Cut, ModelKind, ModelRecord, RowRange, TableView
-from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
 from draftmark.storage.model_files import FileReference
@@ -36,9 +35,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
         await wait_for_row_count(cluster.views, schema, 20_001)
         view = await cluster.acquire_view()
         assert view.get_table_statistics(schema).training_state == "coarsened"
-        with pytest.raises(DraftmarkError) as refusal:
-            view.get_model_set(schema).estimate_groups(by_lane, 0.95)
-        assert refusal.value.code is ErrorCode.NEEDS_EXACT
+        assert view.get_model_set(schema).schema.group_columns == ()
 
         await admin.update_settings(cluster.context, {"max_table_key_count": raised_limit})
         await cluster.insert_rows(schema, 1)

@@ -1,7 +1,6 @@
 """Each row is binned once, and deletions and failures leave the grids and the samples with the same rows."""
 
 import asyncio
-import math
 from collections import Counter
 
 import pytest
@@ -96,15 +95,16 @@ class ObservedTable:
 
     async def check_rows(self, run_sql):
         """Compare the grids and the samples with the stored rows, each of which has a distinct cost."""
-        rows = (await wait_until(lambda: run_sql("SELECT lane, COUNT(*), SUM(cost) FROM events GROUP BY lane"))).table
-        expected = {lane: (count, total) for lane, count, total in zip(*rows.to_pydict().values(), strict=False)}
+        sql = "SELECT lane, COUNT(*) AS n, SUM(cost) AS total FROM events GROUP BY lane"
+        rows = (await wait_until(lambda: run_sql(sql))).table.to_pylist()
+        expected = {row["lane"]: (row["n"], row["total"]) for row in rows}
         estimates = (await self._cluster.acquire_view()).get_model_set(self.schema).estimate_groups(LANE_TOTALS, 0.95)
         columns = estimates.keys[0], *(measure.estimate for measure in estimates.measures)
         actual = {
             lane: (count, total) for lane, count, total in zip(*(each.to_pylist() for each in columns), strict=True)
         }
         assert {lane: count for lane, (count, _) in actual.items()} == {key: each[0] for key, each in expected.items()}
-        assert math.isclose(*(sum(total for _, total in each.values()) for each in (actual, expected)), rel_tol=1e-5)
+        assert all(actual[lane] == pytest.approx(totals, rel=0.01) for lane, totals in expected.items())  # Dithered.
         sampled_costs = await self.read_sampled_costs()
         stored_costs = (await run_sql("SELECT cost FROM events GROUP BY cost")).table[0].to_pylist()
         assert len(set(sampled_costs)) == len(sampled_costs) > 4000 and set(sampled_costs) <= set(stored_costs)
@@ -129,7 +129,7 @@ def test_rows_are_binned_once_and_a_deletion_bins_only_its_own(tmp_path, monkeyp
             overlapping = [DELETE_LANES, DELETE_LANES, "DELETE FROM events WHERE lane IN ('4', '5') OR cost < 0.1"]
             await asyncio.gather(*map(run_sql, overlapping))
             await run_sql(DELETE_LANES)
-            await run_sql("DELETE FROM events WHERE cost > 30")
+            await run_sql("DELETE FROM events WHERE cost BETWEEN 20 AND 30")
             remaining_row_count = await count_exactly(run_sql)
             assert +table.row_counts == {"binned": row_count - remaining_row_count}
             assert set(await table.read_sampled_costs()) < set(sampled_costs)

@@ -24,8 +24,6 @@ _RESTORED_SHARE = 0.8  # Of the total limit. The margin exceeds the error of the
 _TEXT_BYTES_PER_KEY = 128  # The default limit then allows 1 GB of text, half of what one Arrow array holds.
 _MIN_SKETCHED_KEY_COUNT = 1000  # Smaller models cannot matter, and their sketches would only enlarge the manifest.
 _REGISTER_BITS = 8  # The standard error is 6.5%.
-_SAMPLING_BITS = 3  # Each update of a sketch holds the GIL, so only the hashes with this many leading zeros get one.
-_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def compute_default_key_limit(host_memory_bytes: int) -> int:
@@ -47,7 +45,7 @@ def estimate_key_counts(sketches: Iterable[bytes]) -> list[float]:
         union = hll_union(_REGISTER_BITS)
         for content in column_sketches:
             union.update(hll_sketch.deserialize(content))
-        counts.append(union.get_estimate() * 2**_SAMPLING_BITS)
+        counts.append(union.get_estimate())
     return counts
 
 
@@ -114,14 +112,12 @@ def _estimate_value_counts(schema: TableSchema, table: TableView) -> dict[str, f
 
 def _sketch_values(values: pa.Array) -> bytes:
     is_text = pa.types.is_string(values.type)
-    hashes = hash_values(values.dictionary_encode() if is_text else values).view(np.uint64)
+    hashes = hash_values(values.dictionary_encode() if is_text else values)
     if is_text:
         weights = np.maximum(pc.binary_length(values).fill_null(0).to_numpy() - 1, 0) // _TEXT_BYTES_PER_KEY + 1
         offsets = np.repeat(weights.cumsum(), weights) - np.arange(weights.sum())
-        hashes = np.repeat(hashes, weights) + offsets.astype(np.uint64)
-    hashes = hashes * _MULTIPLIER
-    hashes = (hashes ^ (hashes >> np.uint64(32))) * _MULTIPLIER
+        hashes = np.repeat(hashes, weights) + offsets
     sketch = hll_sketch(_REGISTER_BITS)
-    for value in hashes[hashes >> np.uint64(64 - _SAMPLING_BITS) == 0].tolist():
+    for value in hashes.tolist():
         sketch.update(value)
     return sketch.serialize_compact()
