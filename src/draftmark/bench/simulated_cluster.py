@@ -3,20 +3,8 @@
 from functools import cache
 
 from draftmark.controller.replica_placement import ReplicaPlanner
-from draftmark.controller.training_policy import TrainingJob
-from draftmark.controller.view import ModelKind, ModelRecord, WindowOrigin
 from draftmark.coordinator.records import NodeRecord
 from draftmark.node.shard_groups import cover_shards
-from draftmark.storage.model_files import FileReference
-
-_FILE = FileReference("", 1, ("",))
-
-
-def create_result(job: TrainingJob, file: FileReference = _FILE) -> ModelRecord:
-    """Return the record that a merger would, for a table whose rows always fit the structure of `job.base`."""
-    origin = job.base.origin if job.base else WindowOrigin(job.rows.row_count, "")
-    is_extendable = job.output_kind is ModelKind.WINDOW
-    return ModelRecord(job.reserved_rows, job.output_kind, file, origin=origin if is_extendable else None)
 
 
 def group_delta_shards(shard_ids: list[int], host_count: int) -> list[list[int]]:
