@@ -34,7 +34,7 @@ def _read_source(file: Path) -> tuple[bytes, list[Path]]:
     return hashlib.sha256(source).digest(), imported_files
 
 
-def _compute_source_digest(file: Path) -> str:
+def compute_source_digest(file: Path) -> str:
     digest, files = hashlib.sha256(), [file]
     for member in files:
         file_digest, imported_files = _read_source(member)
@@ -63,7 +63,7 @@ class _Locator(caching.InTreeCacheLocator):
 
     def __init__(self, function: Any, file: str) -> None:
         super().__init__(function, file)
-        self._digest = _compute_source_digest(Path(file))
+        self._digest = compute_source_digest(Path(file))
         self._cache_path = f"{find_cache_directory()}/{function.__module__}/{self._digest}"
 
     def get_source_stamp(self) -> str:

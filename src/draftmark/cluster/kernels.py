@@ -26,6 +26,7 @@ from draftmark.kernel_cache import find_cache_directory
 
 _WARMUP_FUNCTIONS = (
     "draftmark.model.warmup:compile_model_kernels",
+    "draftmark.model.fitting.warm_up:warm_up_fitting",
     "draftmark.ingest.warmup:compile_ingest_kernels",
     "draftmark.scan.kernels:compile_scan_kernels",
     "draftmark.protocols.http.json_rows:compile_json_kernel",

@@ -74,6 +74,8 @@ def fork_process(run: Callable[[], object]) -> int:
 
 def run_configured_server(config: ServerConfig, log_file: Path | None, can_exec: bool = False) -> NoReturn:
     entry_point = pkgutil.resolve_name(_ENTRY_POINTS[type(config)])
+    if isinstance(config, GatewayConfig):
+        pkgutil.resolve_name("draftmark.gateway.runs.workers:start_fork_server")()
     run_server(get_process_name(config), lambda: entry_point(config), log_file, can_exec)
 
 

@@ -1,221 +1,270 @@
-"""Downloads, caches and opens the files of a manifest, off the event loop."""
+"""Loads the models of a manifest's tables off the event loop, and compacts them in the background."""
 
 import asyncio
-import contextlib
 import logging
-import random
-import time
-import weakref
-from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
+from typing import Any
 
-from draftmark.controller.view import decode_manifest
+import msgspec
+
+from draftmark.controller.view import Manifest, ModelRecord, TableView, decode_manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
+from draftmark.gateway.host_cache import HostCache
+from draftmark.gateway.runs import planning
+from draftmark.gateway.runs.planning import TableFiles
+from draftmark.gateway.runs.run_files import Run
+from draftmark.gateway.runs.table_runs import RunStore, TableRuns
 from draftmark.gateway.served_view import LoadedManifest, TableModels
-from draftmark.model.coding.synopsis_format import decode_synopsis
-from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.fitting.messages import decode_plan
 from draftmark.schema import TableSchema
-from draftmark.storage.host_slots import hold_slot
-from draftmark.storage.model_files import FileReference, ModelFileStore
-from draftmark.storage.model_transfer import FileDownload
+from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-ResultT = TypeVar("ResultT")
-
-FILE_GRACE_PERIOD_S = 30.0
-_DOWNLOAD_LOCK_TIMEOUT_S = 0.5  # For a file of no size.
-_MAX_PARALLEL_DOWNLOAD_COUNT = 16
-_THREAD_COUNT = 4
-_MIN_LARGE_BYTES = 4 << 20
-_CACHE_TIMEOUT_S = 0.7  # For one disk access to a file of no size. After it, the file stays in memory.
-_MIN_CACHE_BYTES_PER_S = 10_000_000
-_CACHE_BYPASS_S = 10.0
-_MIN_SPREAD_FILE_BYTES = 32 << 20  # All gateway hosts fetch at once, so one holder would limit a larger file.
+_NEVER_TICK = 2**62
 
 
-class _Workers:
-    """Loading has its own threads, so that a backlog of queries cannot delay the next watermark."""
+class _Table:
+    def __init__(self, runs: TableRuns) -> None:
+        self.runs = runs
+        self.lock = asyncio.Lock()  # For replacing `latest` or its runs.
+        self.latest: TableModels | None = None
+        self.files = TableFiles((), "", 0, 0)  # Of `latest`.
+        self.retention_us: int | None = None
+        self.is_compact = True
+        self.is_compacting = False
+        self.compacted_runs: list[Run] = []  # They may wait for others, to replace stand-ins together.
+        self.prefetch: asyncio.Task[None] | None = None
+        self.prefetched_digests: tuple[str | None, ...] = ()
+        self.prefetched_runs: list[Run] = []
 
-    def __init__(self) -> None:
-        self.download_slots = asyncio.Semaphore(_MAX_PARALLEL_DOWNLOAD_COUNT)
-        self.executor = ThreadPoolExecutor(_THREAD_COUNT, "model-cache")
-        self._disk_executor = ThreadPoolExecutor(_THREAD_COUNT, "model-disk")
+    def has_failed(self, record: ModelRecord) -> bool:
+        failed_digests = self.runs.failed_digests
+        return bool(failed_digests) and any(file.digest in failed_digests for file in record.list_files())
 
-    async def access_disk(self, timeout_s: float | None, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        async with asyncio.timeout(timeout_s):
-            return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)
-
-    def close(self) -> None:
-        self.executor.shutdown(wait=False)
-        self._disk_executor.shutdown(wait=False)
+    def list_available_records(self, view: TableView) -> list[ModelRecord]:
+        """A file without holders counts as missing only once this host has failed to find it in its cache."""
+        return [
+            msgspec.structs.replace(record, file=None) if self.has_failed(record) and record.needs_rebuild else record
+            for record in view.models
+        ]
 
 
 class ModelCache:
-    """The gateways of a host share the directory: one of them downloads a file, and all of them map it.
-
-    Each table loads by itself, and small files and tables never wait for large ones.
-    """
+    """Each table loads by itself, and small files and tables never wait for large ones."""
 
     def __init__(self, context: ProcessContext, handle_table_load: Callable[[LoadedManifest], None]) -> None:
-        self.fetched_bytes = 0
-        self.fetched_wire_bytes = 0
+        self.files = HostCache(context)
         self.queried_table_ids: set[str] = set()  # Only if models load lazily.
         self._context = context
         self._handle_table_load = handle_table_load
-        self._store = ModelFileStore(context.gateway_config.cache_directory / "models", is_durable=False)
-        self._models: dict[str, StoredSynopsis | None] = {}
-        self._loads: dict[str, asyncio.Task[None]] = {}
-        self._failed_digests: set[str] = set()
-        self._latest_tables: dict[str, TableModels] = {}
-        self._table_loads: set[asyncio.Task[None]] = set()
-        self._table_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
-        self._small_workers, self._large_workers = _Workers(), _Workers()
-        self._bypass_until_s = 0.0
+        self._store = RunStore(self.files, context.gateway_config.cache_directory / "runs")
+        self._tables: dict[str, _Table] = {}
+        self._loads: set[tuple[LoadedManifest, str]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
-        await cancel_tasks([*self._table_loads, *self._loads.values()])
-        self._small_workers.close()
-        self._large_workers.close()
-
-    def has_model(self, digest: str) -> bool:
-        return digest in self._models
+        await cancel_tasks(self._tasks)
+        for table in self._tables.values():
+            await table.runs.close()
+        self._store.close()
+        self.files.close()
 
     def is_table_needed(self, table_id: str) -> bool:
         return not self._context.gateway_config.loads_models_lazily or table_id in self.queried_table_ids
 
+    def list_prefetched_digests(self, manifest: Manifest) -> Iterator[str]:
+        """Yield the files of `manifest` that are not served yet, but could be without delay."""
+        for table_id, view in manifest.tables.items():
+            if not self.is_table_needed(table_id):
+                yield from (record.file.digest for record in _list_future_records(view) if record.file)
+            elif table := self._tables.get(table_id):
+                yield from filter(None, table.prefetched_digests)
+
     async def read_manifest(self, reference: FileReference) -> LoadedManifest:
-        return LoadedManifest(reference.digest, decode_manifest(await self._read_file(reference)))
+        return LoadedManifest(reference.digest, decode_manifest(await self.files.read_model_file(reference)))
 
     def start_table_loads(self, loaded: LoadedManifest) -> None:
         """Load the tables that `loaded` lacks. A file that has failed before is retried without being waited for."""
         schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
-        for table_id, view in loaded.manifest.tables.items():
-            if not self.is_table_needed(table_id):
-                continue
-            files = [model.file for model in view.models if model.file]
-            digests = tuple(file.digest for file in files)
-            for record in (
-                each for version in view.list_versions() for each in version.models + version.upcoming_models
-            ):
-                if (file := record.file) and file.digest not in self._models and file.digest not in self._loads:
-                    self._loads[file.digest] = asyncio.create_task(self._load_model(file, record.plan))
-            if len(files) < len(view.models) or not self._failed_digests.isdisjoint(digests):
-                continue
+        budgets = self._divide_budget(loaded.manifest)
+        for table_id, budget_bytes in budgets.items():
+            view = loaded.manifest.tables[table_id]
+            if (table := self._tables.get(table_id)) is None:
+                table = self._tables[table_id] = _Table(TableRuns(self._store, table_id))
+            future_digests = _list_digests(_list_future_records(view))
+            if future_digests and table.prefetch is None and future_digests != table.prefetched_digests:
+                table.prefetch = self._start_task(self._prefetch_table(loaded, table_id, table, budget_bytes))
             schema = view.get_model_schema(schemas[table_id]) if table_id in schemas else None
-            table = loaded.tables.get(table_id) or self._latest_tables.get(table_id)
-            if table and table.digests == digests and (schema is None or table.has_model_set(schema)):
-                loaded.tables[table_id] = table
-            elif table_id not in loaded.loading_table_ids:
-                loaded.loading_table_ids.add(table_id)
-                task = asyncio.create_task(self._load_table(loaded, table_id, schema, digests))
-                self._table_loads.add(task)
-                task.add_done_callback(self._table_loads.discard)
+            records = table.list_available_records(view)
+            digests = _list_digests(records)
+            models = loaded.get_table(table_id) or table.latest
+            if models and models.digests == digests and (schema is None or models.has_model_set(schema)):
+                loaded.set_table(table_id, models)
+                table.is_compact &= 0.8 < budget_bytes / table.files.budget_bytes < 1.25
+                table.is_compact &= view.retention_us == table.retention_us
+                if not table.is_compact and models is table.latest:
+                    table.files = self._list_files(loaded.manifest, view, records, budget_bytes)
+                    table.retention_us = view.retention_us
+            elif (loaded, table_id) not in self._loads:
+                missing = [record for record in records if record.file is None]
+                if not all(record.time_limits for record in missing):
+                    continue
+                self._loads.add((loaded, table_id))
+                if not missing and not any(map(table.has_failed, records)):
+                    loaded.loading_table_ids.add(table_id)
+                self._start_task(self._load_table(loaded, table_id, table, schema, budget_bytes))
 
     def release_models(self, manifests: Collection[LoadedManifest]) -> None:
         digests = _collect_digests(manifests)
-        self._models = {digest: model for digest, model in self._models.items() if digest in digests}
-        self._failed_digests &= digests
         table_ids = {table_id for loaded in manifests for table_id in loaded.manifest.tables}
-        self._latest_tables = {
-            table_id: table
-            for table_id, table in self._latest_tables.items()
-            if table_id in table_ids and digests.issuperset(table.digests)
-        }
+        for table_id, table in list(self._tables.items()):
+            table.runs.failed_digests &= digests
+            if table_id not in table_ids:
+                self._start_task(self._tables.pop(table_id).runs.close())
+            elif table.prefetched_runs:
+                views = [each.manifest.tables[table_id] for each in manifests if table_id in each.manifest.tables]
+                if not any(map(_list_future_records, views)) and all(each.get_table(table_id) for each in manifests):
+                    table.prefetched_digests, table.prefetched_runs = (), []
 
     async def delete_unused_files(self, manifests: Collection[LoadedManifest]) -> None:
-        digests = _collect_digests(manifests)
-        with contextlib.suppress(OSError):
-            await self._large_workers.access_disk(None, self._store.retain_files, digests, FILE_GRACE_PERIOD_S)
+        await self._store.release_unused()
+        await self.files.retain_model_files(_collect_digests(manifests))
+
+    def start_compactions(self, tick: int) -> None:
+        """`tick` is the watermark. All processes get the same ones, so they start the same builds."""
+        tables = [table for table in self._tables.values() if not table.is_compact]
+        core_count = planning.BOUNDARY_CORE_COUNT / max(len(tables), 1)
+        for table in tables:
+            if not table.is_compacting:
+                table.is_compacting = True
+                self._start_task(self._compact_table(table, tick, core_count))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def _divide_budget(self, manifest: Manifest) -> dict[str, float]:
+        demands = {
+            table_id: planning.estimate_run_bytes(sum(record.size_bytes for record in view.models))
+            for table_id, view in manifest.tables.items()
+            if self.is_table_needed(table_id)
+        }
+        budget_bytes = self._context.topology.settings.model_budget_bytes
+        return dict(zip(demands, planning.divide_budget(list(demands.values()), budget_bytes), strict=True))
+
+    def _list_files(
+        self, manifest: Manifest, view: TableView, records: Sequence[ModelRecord], budget_bytes: float
+    ) -> TableFiles:
+        version = view.deletions, view.group_columns, view.coarsening, manifest.shard_generations
+        return TableFiles(
+            [record for record in records if record.file and record.rows.row_count],
+            compute_digest(msgspec.msgpack.encode(version, order="sorted")),
+            budget_bytes,
+            planning.MAX_RUN_SHARE * self._context.topology.settings.model_budget_bytes,
+        )
 
     async def _load_table(
-        self, loaded: LoadedManifest, table_id: str, schema: TableSchema | None, digests: tuple[str, ...]
+        self, loaded: LoadedManifest, table_id: str, table: _Table, schema: TableSchema | None, budget_bytes: float
     ) -> None:
+        view = loaded.manifest.tables[table_id]
+        digests = _list_digests(records := table.list_available_records(view))
         try:
-            if loads := [self._loads[digest] for digest in digests if digest in self._loads]:
-                await asyncio.wait(loads)
-            async with self._table_locks.setdefault(table_id, asyncio.Lock()):  # A slow table takes one thread.
-                if loaded.is_released or not all(map(self.has_model, digests)):
+            async with table.lock:
+                if loaded.is_released:
                     return
-                table = self._latest_tables.get(table_id)
-                if table is None or table.digests != digests:
-                    table = TableModels(digests, [each for digest in digests if (each := self._models[digest])])
+                if (models := table.latest) is None or models.digests != digests:
+                    files = self._list_files(loaded.manifest, view, records, budget_bytes)
+                    max_inline_cost_s = planning.MAX_INLINE_COST_S / max(len(loaded.loading_table_ids), 1)
+                    runs = await table.runs.load_cover(files, all(digests), max_inline_cost_s)
+                    models = TableModels(digests, runs, await table.runs.load_dictionaries(runs))
+                    table.files, table.retention_us, table.is_compact = files, view.retention_us, False
+                    table.latest = models
                 if schema is not None:
-                    executor = self._get_workers(sum(model.measure_resident_bytes() for model in table.models)).executor
                     try:
-                        await asyncio.wrap_future(executor.submit(table.get_model_set, schema))
+                        await self._store.run_in_thread(models.get_model_set, schema)
                     except Exception:
                         # Queries on this table repeat the attempt and report the error; other tables are unaffected.
                         logger.exception("building the model set of table %s failed", schema.name)
-                loaded.tables[table_id] = self._latest_tables[table_id] = table
-        finally:
-            loaded.loading_table_ids.remove(table_id)
-            self._handle_table_load(loaded)
-
-    async def _load_model(self, reference: FileReference, plan: FileReference | None) -> None:
-        workers = self._get_workers(reference.size_bytes)
-        try:
-            async with workers.download_slots:
-                content = await self._read_file(reference)
-                plan_content = plan and await self._read_file(plan)
-            opening = workers.executor.submit(_open_model, content, plan_content)
-            self._models[reference.digest] = await asyncio.wrap_future(opening)
-            self._failed_digests.discard(reference.digest)
+                loaded.set_table(table_id, models)
         except Exception as error:
-            is_unexpected = not isinstance(error, DraftmarkError)
-            logger.warning("loading model file %s failed: %s", reference.digest, error, exc_info=is_unexpected)
-            self._failed_digests.add(reference.digest)
+            _log_failure(f"loading the models of table {table_id}", error)
         finally:
-            del self._loads[reference.digest]
+            self._loads.remove((loaded, table_id))
+            if table_id in loaded.loading_table_ids or loaded.get_table(table_id):  # A report triggers the next retry.
+                loaded.loading_table_ids.discard(table_id)
+                self._handle_table_load(loaded)
 
-    def _get_workers(self, size_bytes: int) -> _Workers:
-        return self._large_workers if size_bytes >= _MIN_LARGE_BYTES else self._small_workers
-
-    async def _read_file(self, reference: FileReference) -> memoryview:
-        """The manifests and deltas on which the watermark depends stay in memory while the disk is slow.
-
-        Only disk accesses time out. If a slow download did, every process of an overloaded host would repeat it.
-        """
-        digest, content, timeout_s = reference.digest, None, None
-        transfer_s = reference.size_bytes / _MIN_CACHE_BYTES_PER_S
-        if reference.size_bytes < _MIN_SPREAD_FILE_BYTES:
-            timeout_s = _CACHE_TIMEOUT_S + transfer_s
-            if time.monotonic() < self._bypass_until_s:
-                with contextlib.suppress(DraftmarkError):
-                    return await self._download_file(reference)
-        workers = self._get_workers(reference.size_bytes)
-        path = self._store.get_path(digest)
+    async def _prefetch_table(self, loaded: LoadedManifest, table_id: str, table: _Table, budget_bytes: float) -> None:
         try:
-            async with hold_slot(path, 1, _DOWNLOAD_LOCK_TIMEOUT_S + transfer_s, timeout_s, is_exempt=path.exists):
-                if (cached := await workers.access_disk(timeout_s, self._store.map_file, digest)) is not None:
-                    return cached
-                content = await self._download_file(reference)
-                await workers.access_disk(timeout_s, self._store.write_file, digest, content)
-                return await workers.access_disk(timeout_s, self._store.map_file, digest, False) or content
-        except OSError as error:
-            if isinstance(error, TimeoutError):
-                self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S
-            logger.warning("keeping model file %s in memory, because the cache failed: %r", digest, error)
-            return content or await self._download_file(reference)
+            view = loaded.manifest.tables[table_id]
+            version = view.successor if view.successor and _has_all_files(view.successor) else view
+            records = _list_future_records(view)
+            files = self._list_files(loaded.manifest, version, records, budget_bytes)
+            table.prefetched_runs = await table.runs.load_cover(files, False, 0)
+            table.prefetched_digests = _list_digests(records)
+            self._handle_table_load(loaded)
+        except Exception as error:
+            _log_failure(f"prefetching the models of table {table_id}", error)
+        finally:
+            table.prefetch = None
 
-    async def _download_file(self, reference: FileReference) -> memoryview:
-        if reference.size_bytes >= _MIN_SPREAD_FILE_BYTES:
-            holders = tuple(random.sample(reference.holders, len(reference.holders)))
-            reference = FileReference(reference.digest, reference.size_bytes, holders)
-        download = FileDownload(self._context, reference)
-        content = await download.fetch_content()
-        self.fetched_bytes += len(content)
-        self.fetched_wire_bytes += download.wire_bytes
-        return content
+    async def _compact_table(self, table: _Table, tick: int, core_count: float) -> None:
+        """Serve the best runs that the host has, and start the builds that are due."""
+        try:
+            async with table.lock:
+                await table.runs.refresh_listing()
+                files, models, infos = table.files, table.latest, table.runs.list_runs()
+                assert models is not None
+                served = files.find_cover(infos, all(models.digests))
+                is_served = [run.info for run in models.runs] == [info for span in served for info in span.runs]
+                if not is_served and all(span.runs for span in served):
+                    if runs := await table.runs.map_runs([info for span in served for info in span.runs]):
+                        dictionaries = await table.runs.load_dictionaries(runs)
+                        await self._store.run_in_thread(models.replace_runs, runs, dictionaries)
+                busy_ranges = table.runs.list_busy_ranges()
+                cover, jobs = files.plan_compaction(infos, busy_ranges, tick, table.retention_us, core_count)
+                table.is_compact = (
+                    is_served
+                    and not (jobs or busy_ranges or files.may_prepare_expiry(table.retention_us))
+                    and not files.plan_compaction(infos, (), _NEVER_TICK, table.retention_us)[1]
+                )
+            if (runs := await table.runs.map_runs([info for span in cover for info in span.runs])) is not None:
+                table.compacted_runs = runs
+            for job in jobs:
+                if table.runs.failed_digests.isdisjoint(files.digests[job.span.start : job.span.stop]):
+                    self._start_task(self._await_compaction(table, table.runs.start_build(files, job)))
+        except Exception as error:
+            _log_failure("compacting models", error)
+        finally:
+            table.is_compacting = False
+
+    async def _await_compaction(self, table: _Table, build: asyncio.Task[Run]) -> None:
+        try:
+            table.compacted_runs = [await build, *table.compacted_runs]
+        except Exception as error:
+            _log_failure("compacting models", error)
 
 
-def _open_model(content: memoryview, plan: memoryview | None) -> StoredSynopsis | None:
-    synopsis = decode_synopsis(bytes(content), decode_plan(bytes(plan)).reference if plan else None)
-    return StoredSynopsis(synopsis) if synopsis.row_count else None
+def _log_failure(activity: str, error: Exception) -> None:
+    logger.warning("%s failed: %s", activity, error, exc_info=not isinstance(error, DraftmarkError))
+
+
+def _list_digests(records: Sequence[ModelRecord]) -> tuple[str | None, ...]:
+    return tuple(record.file.digest if record.file else None for record in records)
+
+
+def _has_all_files(view: TableView) -> bool:
+    return all(record.file for record in view.apply_upcoming_models())
+
+
+def _list_future_records(view: TableView) -> tuple[ModelRecord, ...]:
+    """Return the models that wait for the gateways before they replace `view.models`, if any do."""
+    if view.successor and _has_all_files(view.successor):
+        return view.successor.apply_upcoming_models()
+    return view.apply_upcoming_models() if view.upcoming_models else ()
 
 
 def _collect_digests(manifests: Collection[LoadedManifest]) -> set[str]:

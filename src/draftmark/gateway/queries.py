@@ -112,9 +112,8 @@ class QueryRunner:
             widening = self._engines.auditor.get_widening(schema, aggregation)
             lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
             confidence = query.plan.adjust_confidence(request.confidence)
-            explain = partial(
-                view.get_model_set(schema).explain_aggregation, replace_derived_measures(aggregation), confidence
-            )
+            model_set = view.get_model_set(schema, aggregation.predicate)
+            explain = partial(model_set.explain_aggregation, replace_derived_measures(aggregation), confidence)
             lines += await run_array_work(explain, 0)
             if request.mode == "auto":
                 lines.append(f"Refine from rows the groups that miss max_error {request.max_error:g}, if time allows")

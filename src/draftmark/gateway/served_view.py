@@ -1,14 +1,19 @@
 """The models and the watermark with which a gateway answers one query."""
 
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
 from draftmark.controller.health import TrainingState, assess_training
 from draftmark.controller.view import AppliedDeletions, Expiry, Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.runs.run_files import Run
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.estimation.table_view import Dictionary
+from draftmark.scan.predicates import list_column_conjuncts
 from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import And, Predicate
+from draftmark.storage.pruning import can_match
 
 _EMPTY_TABLE = TableView()
 
@@ -26,23 +31,45 @@ class TableStatistics(NamedTuple):
     training_problem: str | None
 
 
-class TableModels:
-    """The opened models of one table. Successive views share this object while its files stay the same."""
+class _Contents(NamedTuple):
+    runs: Sequence[Run]
+    dictionaries: Mapping[str, Dictionary]
+    schema: TableSchema | None = None
+    model_set: ModelSet | None = None
 
-    def __init__(self, digests: tuple[str, ...], models: list[StoredSynopsis]) -> None:
-        self.digests = digests
-        self.models = models
-        self._latest: tuple[TableSchema, ModelSet] | None = None
+    def bind_schema(self, schema: TableSchema) -> "_Contents":
+        model_set = ModelSet(schema, [run.stored for run in self.runs])
+        model_set._view.dictionaries |= self.dictionaries
+        return self._replace(schema=schema, model_set=model_set)
+
+
+class TableModels:
+    """The runs of one table. Successive views share this object while its files stay the same."""
+
+    def __init__(
+        self, digests: tuple[str | None, ...], runs: Sequence[Run], dictionaries: Mapping[str, Dictionary] | None = None
+    ) -> None:
+        self.digests = digests  # For each of the view's models. None means that `runs` lack its rows.
+        self._contents = _Contents(runs, dictionaries or {})
+
+    @property
+    def runs(self) -> Sequence[Run]:
+        return self._contents.runs
 
     def has_model_set(self, schema: TableSchema) -> bool:
-        return self._latest is not None and self._latest[0] == schema
+        return self._contents.schema == schema
 
     def get_model_set(self, schema: TableSchema) -> ModelSet:
         """Return the cached set. Loading a view builds it in advance, so a query does so only after ALTER TABLE."""
-        latest = self._latest
-        if latest is None or latest[0] != schema:
-            self._latest = latest = (schema, ModelSet(schema, self.models))
-        return latest[1]
+        if (contents := self._contents).schema != schema:
+            self._contents = contents = contents.bind_schema(schema)
+        assert contents.model_set is not None
+        return contents.model_set
+
+    def replace_runs(self, runs: Sequence[Run], dictionaries: Mapping[str, Dictionary]) -> None:
+        """`runs` have the same rows."""
+        contents, schema = _Contents(runs, dictionaries), self._contents.schema
+        self._contents = contents.bind_schema(schema) if schema else contents
 
 
 @dataclass(eq=False)
@@ -50,8 +77,15 @@ class LoadedManifest:
     digest: str
     manifest: Manifest
     tables: dict[str, TableModels] = field(default_factory=dict)  # By table id, once all of a table's files are open.
+    partial_tables: dict[str, TableModels] = field(default_factory=dict)  # They lack rows with known `time_limits`.
     loading_table_ids: set[str] = field(default_factory=set)
     is_released: bool = False  # A later view has replaced it.
+
+    def get_table(self, table_id: str) -> TableModels | None:
+        return self.tables.get(table_id) or self.partial_tables.get(table_id)
+
+    def set_table(self, table_id: str, table: TableModels) -> None:
+        (self.tables if all(table.digests) else self.partial_tables)[table_id] = table
 
 
 @dataclass(frozen=True)
@@ -99,8 +133,9 @@ class ServedView:
             message = f'the models of table "{schema.name}" are behind its inserts; retry the batch'
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
-    def get_model_set(self, schema: TableSchema) -> ModelSet:
-        if self.lacks_models(schema.table_id):
+    def get_model_set(self, schema: TableSchema, predicate: Predicate = And()) -> ModelSet:  # noqa: B008
+        """While some models are rebuilt, the others answer if `predicate` excludes the event times of those."""
+        if self.lacks_models(schema.table_id) and not self._excludes_missing_rows(schema, predicate):
             activity = "loaded" if self.is_loading(schema.table_id) else "rebuilt from its rows"
             message = f'a model of table "{schema.name}" is being {activity}; retry, or use mode "exact"'
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
@@ -110,7 +145,7 @@ class ServedView:
                 f'the models of table "{schema.name}" may count rows that were removed before the rebuild of the '
                 "coordinator; retry once every shard has returned, or run recover-shard for those that cannot",
             )
-        table = self._loaded.tables.get(schema.table_id)
+        table = self._loaded.get_table(schema.table_id)
         if table is None:
             table = self._loaded.tables[schema.table_id] = TableModels((), [])
         return table.get_model_set(self.get_model_schema(schema))
@@ -129,18 +164,19 @@ class ServedView:
         return self._get_table_view(schema).measure_backlog(self.tick - min_age_us)
 
     def measure_loaded_bytes(self) -> int:
-        return sum(model.measure_resident_bytes() for table in self._loaded.tables.values() for model in table.models)
+        return sum(run.info.size_bytes for table in self._loaded.tables.values() for run in table.runs)
 
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         view = self._get_table_view(schema)
         records, (training_state, training_problem) = view.models, assess_training(view)
         table = self._loaded.tables.get(schema.table_id)
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
+        model_bytes = sum(record.size_bytes for record in records)
         omitted_names = view.coarsening.omitted_columns if view.coarsening else ()
         return TableStatistics(
             row_count=self.count_rows(schema),
-            model_bytes=sum(record.file.size_bytes for record in records if record.file),
-            point_bytes=sum(len(model.rows.times) for model in table.models) if table else 0,
+            model_bytes=model_bytes,
+            point_bytes=min(sum(run.info.point_bytes for run in table.runs), model_bytes) if table else 0,
             window_count=len(records) - delta_count,
             delta_count=delta_count,
             rebuilding_row_count=view.rebuilding_row_count,
@@ -176,6 +212,15 @@ class ServedView:
         if table is None:
             return self._loaded.manifest.get_cut(self.tick).min_tick >= tick
         return table.optimized_tick >= tick and table.successor is None and not self.is_loading(schema.table_id)
+
+    def _excludes_missing_rows(self, schema: TableSchema, predicate: Predicate) -> bool:
+        if (table := self._loaded.partial_tables.get(schema.table_id)) is None or schema.time_column is None:
+            return False
+        time_range = And(tuple(list_column_conjuncts(predicate, schema.time_column)))
+        return all(
+            digest or not can_match(time_range, {schema.time_column: record.time_limits}.get)
+            for digest, record in zip(table.digests, self._get_table_view(schema).models, strict=True)
+        )
 
     def _may_count_dropped_rows(self, schema: TableSchema) -> bool:
         return schema.may_be_outdated or self.get_retained_tick(schema) < schema.dropped_tick

@@ -90,7 +90,7 @@ class ModelSource(_RefiningSource):
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         engines, schema = self.engines, self.scope.schema
-        query = ModelQuery(aggregation, self.view.get_model_set(schema), self.scope)
+        query = ModelQuery(aggregation, self.view.get_model_set(schema, aggregation.predicate), self.scope)
         widening = engines.auditor.get_widening(schema, aggregation)
         estimates = await self._estimate_or_scan(query, widening)
         if adjusted := select_groups.adjust_for_selection(aggregation, estimates):

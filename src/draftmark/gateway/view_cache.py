@@ -37,6 +37,7 @@ MIN_COORDINATOR_TIMEOUT_S = 1.0  # For the reads that every answer needs, whatev
 _TABLE_LOAD_TIMEOUT_S = 0.1  # A published view is then served, and only the queries of its unloaded tables wait.
 _TICK_READ_INTERVAL_S = 1.0
 _CLEANUP_INTERVAL_S = 5.0
+_COMPACTION_INTERVAL_S = 0.5
 _RETRY_DELAY_S = 0.2
 _MONOTONIC_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)  # CLOCK_BOOTTIME includes suspension.
 
@@ -87,7 +88,7 @@ class ViewCache:
         while self._loaded is None:
             await self._view_changed.wait()
         silence_monitor = SilenceMonitor(self._context, self._get_outdated_tick)
-        self._start_loops(self._link.run, self._delete_unused_files, silence_monitor.run)
+        self._start_loops(self._link.run, self._delete_unused_files, self._compact_models, silence_monitor.run)
         with contextlib.suppress(DraftmarkError):
             tick = await self.read_acknowledged_tick()
             with self._register_demand(_Demand(tick)):
@@ -202,8 +203,8 @@ class ViewCache:
         models = [model for table in tables for model in table.models]
         delta_count = sum(model.kind is ModelKind.DELTA for model in models)
         return {
-            "model_bytes_fetched": self._models.fetched_bytes,
-            "model_wire_bytes_fetched": self._models.fetched_wire_bytes,
+            "model_bytes_fetched": self._models.files.fetched_bytes,
+            "model_wire_bytes_fetched": self._models.files.fetched_wire_bytes,
             "window_count": len(models) - delta_count,
             "delta_count": delta_count,
             "rebuilding_model_count": sum(model.needs_rebuild for model in models),
@@ -242,12 +243,7 @@ class ViewCache:
     def _create_report(self) -> GatewayReport:
         manifests = self._list_manifests()
         upcoming_digests = (
-            model.file.digest
-            for loaded in manifests
-            for table_id, table in loaded.manifest.tables.items()
-            for version in table.list_versions()
-            for model in version.upcoming_models
-            if model.file and (self._models.has_model(model.file.digest) or not self._models.is_table_needed(table_id))
+            each for loaded in manifests for each in self._models.list_prefetched_digests(loaded.manifest)
         )
         loaded_digests = (loaded.digest for loaded in manifests if not loaded.loading_table_ids)
         demands = sorted(self._demands, key=lambda demand: demand.tick)
@@ -341,6 +337,11 @@ class ViewCache:
             with contextlib.suppress(DraftmarkError):
                 await self.read_acknowledged_tick()
             await asyncio.sleep(_TICK_READ_INTERVAL_S)
+
+    async def _compact_models(self) -> None:
+        while True:
+            await asyncio.sleep(_COMPACTION_INTERVAL_S)
+            self._models.start_compactions(self._tick)
 
     async def _delete_unused_files(self) -> None:
         while True:

@@ -38,12 +38,13 @@ _ARROW_TYPES = {str(arrow_type): arrow_type for arrow_type in _VALUE_TYPES}
 Arrays = dict[str, np.ndarray]
 _Shape = tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
 _ScalarType = Literal["|b1", "|i1", "|u1", "<i2", "<u2", "<i4", "<u4", "<i8", "<u8", "<f2", "<f4", "<f8"]
-_get_dtype = lru_cache(64)(np.dtype)
 
 
-class _ArrayEntry(msgspec.Struct, array_like=True):
+class _ArrayEntry(msgspec.Struct, frozen=True, array_like=True):
+    """An array, or a field of a record type."""
+
     name: str
-    dtype: _ScalarType | tuple[tuple[str, _ScalarType, _Shape], ...]
+    dtype: "_ScalarType | tuple[_ArrayEntry, ...]"
     shape: _Shape
 
 
@@ -55,7 +56,7 @@ class _Index(msgspec.Struct):
 def pack_arrays(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> bytes:
     """Return the file of `header`, of the arrays within it, and of the named `arrays`."""
     all_arrays = dict(arrays or {})
-    encoded_header = msgspec.msgpack.encode(header, enc_hook=partial(_encode_value, all_arrays))
+    encoded_header = msgspec.msgpack.encode(header, enc_hook=partial(_encode_value, all_arrays, {}))
     entries = [_ArrayEntry(name, _describe_dtype(array.dtype), array.shape) for name, array in all_arrays.items()]
     index = msgspec.msgpack.encode(_Index(msgspec.Raw(encoded_header), entries))
     output = io.BytesIO()  # It grows in place and hands over its buffer, so a large model is copied only once.
@@ -91,7 +92,7 @@ def locate_arrays(data: memoryview) -> tuple[msgspec.Raw, dict[str, tuple[int, n
         index = msgspec.msgpack.decode(data[_PREFIX.size : offset], type=_Index)
         for entry in index.arrays:
             offset += -offset % _ALIGNMENT
-            dtype = _get_dtype(entry.dtype) if isinstance(entry.dtype, str) else _get_record_dtype(entry.dtype)
+            dtype = _get_dtype(entry.dtype)
             locations[entry.name] = offset, dtype, entry.shape
             offset += dtype.itemsize * math.prod(entry.shape)
         if offset != len(data):
@@ -123,20 +124,23 @@ def _create_corruption_error(cause: Exception) -> DraftmarkError:
 
 
 def _describe_dtype(dtype: np.dtype) -> Any:
-    return tuple((name, dtype[name].base.str, dtype[name].shape) for name in dtype.names) if dtype.names else dtype.str
+    fields = (_ArrayEntry(name, _describe_dtype(dtype[name].base), dtype[name].shape) for name in dtype.names or ())
+    return tuple(fields) or dtype.str
 
 
-@lru_cache(16)
-def _get_record_dtype(fields: tuple[Any, ...]) -> np.dtype:
-    return np.dtype(list(fields))
+@lru_cache(64)
+def _get_dtype(description: str | tuple[_ArrayEntry, ...]) -> np.dtype:
+    if isinstance(description, str):
+        return np.dtype(description)
+    return np.dtype([(field.name, _get_dtype(field.dtype), field.shape) for field in description])
 
 
-def _encode_value(arrays: Arrays, value: Any) -> Any:
-    """Move the buffers of `value` to `arrays`, and return what the header stores in its place."""
+def _encode_value(arrays: Arrays, names_by_id: dict[int, str], value: Any) -> Any:
+    """Move the buffers of `value` to `arrays`, each once, and return what the header stores in its place."""
     if isinstance(value, np.generic):
         return value.item()
     if isinstance(value, np.ndarray):
-        arrays[name := str(len(arrays))] = value
+        arrays[name := names_by_id.setdefault(id(value), str(len(arrays)))] = value
         return name
     if isinstance(value, pa.Array):
         return [str(value.type), *split_arrow_array(value)]

@@ -5,9 +5,11 @@ import pyarrow as pa
 
 from draftmark.column_types import ColumnType
 from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis, encode_synopsis
+from draftmark.model.container import pack_arrays, unpack_arrays
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.fitting.coarsening import thin_sample
+from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
+from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.table import fit_table
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import (
@@ -49,7 +51,8 @@ def _create_model_set() -> ModelSet:
     )
     rows = pa.table({name: values for name, (_, values) in columns.items()}).cast(schema.to_arrow())
     synopsis = decode_synopsis(encode_synopsis(fit_table(schema, [lambda: [rows]], _ROW_COUNT, 0), LOSSLESS, 0))
-    return ModelSet(schema, [StoredSynopsis(thin_sample(synopsis, _SAMPLE_LEVEL))])
+    stored = StoredSynopsis(thin_sample(coarsen_grids(synopsis, _ROW_COUNT, FittingSettings()), _SAMPLE_LEVEL))
+    return ModelSet(schema, [unpack_arrays(bytearray(pack_arrays(stored)), StoredSynopsis, is_writable=True)[0]])
 
 
 def compile_model_kernels() -> None:

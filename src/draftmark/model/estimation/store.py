@@ -13,6 +13,7 @@ from draftmark.model.estimation.sample_layout import SampleRows, ScannedSample, 
 from draftmark.model.estimation.stored_grids import StoredGrids, compute_row_offsets, store_grids
 from draftmark.model.synopsis.parts import Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS
+from draftmark.schema import TableSchema
 
 
 class StoredBins(NamedTuple):
@@ -32,13 +33,28 @@ class StoredSet:
     rows: SampleRows
 
 
+@dataclass(init=False, repr=False, eq=False)
 class StoredSynopsis:
-    """Immutable. The synopsis must have rows. The attribute `synopsis` lacks its stratum sets and sampled rows."""
+    """Immutable. The synopsis must have rows. `model.container` stores exactly these fields, for gateways to map."""
+
+    synopsis: Synopsis  # Without its stratum sets and sampled rows.
+    schema: TableSchema
+    row_count: int
+    column_names: set[str]
+    stratum_sets: dict[tuple[str, ...], StoredSet]
+    stratum_codes: dict[tuple[str, ...], np.ndarray]
+    stratum_row_counts: dict[tuple[str, ...], np.ndarray]
+    time_range: tuple[int, int]
+    time_profile: tuple[np.ndarray, np.ndarray]
+    bins: dict[str, StoredBins]
+    level: int
+    sample_rate: float
+    mean_size: float
+    rows: SampleRows
 
     def __init__(self, synopsis: Synopsis) -> None:
         self.synopsis, self.schema, self.row_count = synopsis, synopsis.schema, synopsis.row_count
         stratum_sets = {each.columns: each for each in synopsis.stratum_sets}
-        self.stratum_sets = dict.fromkeys(stratum_sets).keys()
         self.stratum_codes = {
             columns: np.concatenate([tier.codes for tier in each.tiers], axis=1)
             for columns, each in stratum_sets.items()
@@ -52,7 +68,7 @@ class StoredSynopsis:
         self.sample_rate = len(synopsis.sample.levels) / self.row_count
         self.mean_size = max(1.0, self.sample_rate / FRACTIONS[self.level])
         self.rows, samples = lay_out_sample(synopsis, self.stratum_codes, self.stratum_row_counts)
-        self._stored_sets = {
+        self.stratum_sets = {
             columns: StoredSet(store_grids(synopsis, each, self.time_range), samples[columns], self.rows)
             for columns, each in stratum_sets.items()
         }
@@ -102,17 +118,18 @@ class StoredSynopsis:
     def count_rows_by_code(self, name: str) -> np.ndarray:
         """Without a stratum set, return a positive guess for every code."""
         code_count = len(self.synopsis.dictionaries[name])
-        if (name,) not in self.stratum_sets:
+        if (name,) not in self.stratum_codes:
             return np.full(code_count, self.row_count / code_count)
         return np.bincount(self.stratum_codes[name,][0], self.stratum_row_counts[name,], code_count)
 
     def get_stored_set(self, columns: tuple[str, ...]) -> StoredSet:
-        return self._stored_sets[columns]
+        return self.stratum_sets[columns]
 
     def measure_resident_bytes(self) -> int:
-        arrays = [*self._stored_sets[()].sample[1:], *(column.codes for column in self.rows.columns.values())]
-        arrays += (array for each in self._stored_sets.values() for array in (*each.grids, *each.sample.runs))
-        return sum(array.nbytes for array in arrays)
+        arrays = [*self.stratum_sets[()].sample[1:], *(column.codes for column in self.rows.columns.values())]
+        arrays += (array for each in self.stratum_sets.values() for array in (*each.grids, *each.sample.runs))
+        arrays += (*self.stratum_codes.values(), *self.stratum_row_counts.values())
+        return sum(each.nbytes for each in self.synopsis.dictionaries.values()) + sum(array.nbytes for array in arrays)
 
 
 def _count_rows(stratum_set: StratumSet) -> np.ndarray:

@@ -1,7 +1,7 @@
 """The synopses of one table, with common codes for the values of their categories."""
 
 from collections.abc import Callable, Hashable, Sequence
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -21,18 +21,34 @@ def collect_all_columns(aggregation: Aggregation) -> set[str]:
     return collect_input_columns(aggregation) | collect_columns(aggregation.predicate)
 
 
-class Dictionary:
+class Dictionary(NamedTuple):
     """`values` begin with NULL. `code_maps[i]` has their index by code of synopsis i, which may lack the column."""
 
-    def __init__(self, value_type: pa.DataType, dictionaries: Sequence[pa.Array | None]) -> None:
-        self.values, self.code_maps = pa.nulls(1, value_type), []
-        for dictionary in dictionaries:
-            own_values = pa.nulls(1, value_type) if dictionary is None else dictionary
-            codes = pc.index_in(own_values, self.values).fill_null(-1).to_numpy().astype(np.int64)
-            new_indices = np.flatnonzero(codes < 0)
-            codes[new_indices] = len(self.values) + np.arange(len(new_indices))
-            self.values = pa.concat_arrays([self.values, own_values.take(new_indices)])
-            self.code_maps.append(codes)
+    values: pa.Array
+    code_maps: list[np.ndarray]
+
+
+def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_type: pa.DataType) -> Dictionary:
+    values, code_maps = pa.nulls(1, value_type), []
+    for stored in synopses:
+        own_values = stored.synopsis.dictionaries.get(name, values[:1])
+        codes = pc.index_in(own_values, values).fill_null(-1).to_numpy().astype(np.int64)
+        new_indices = np.flatnonzero(codes < 0)
+        codes[new_indices] = len(values) + np.arange(len(new_indices))
+        values = pa.concat_arrays([values, own_values.take(new_indices)])
+        code_maps.append(codes)
+    return Dictionary(values, code_maps)
+
+
+def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, Dictionary]:
+    """Return those of the categories with a stratum set of their own. Few queries need any other."""
+    value_types = {
+        name: values.type
+        for stored in synopses
+        for name, values in stored.synopsis.dictionaries.items()
+        if (name,) in stored.stratum_sets
+    }
+    return {name: _unite_dictionaries(synopses, name, value_type) for name, value_type in value_types.items()}
 
 
 class TableView:
@@ -48,6 +64,7 @@ class TableView:
             names = stored.column_names & (set(stored.schema.group_columns) ^ set(schema.group_columns))
             self._regrouped_columns |= {n for n in names if schema.get_column(n).storage_type is not StorageType.TEXT}
         self._shared: dict[tuple[Any, ...], Any] = {}
+        self.dictionaries: dict[str, Dictionary] = {}  # The creator may add those of `unite_listed_dictionaries`.
 
     def get_shared(self, compute: Callable[..., _Result], *arguments: Hashable) -> _Result:
         """Return `compute(self, *arguments)`, which all queries of the view share and must not modify."""
@@ -56,7 +73,11 @@ class TableView:
         return self._shared[key]  # type: ignore[no-any-return]
 
     def get_dictionary(self, name: str) -> Dictionary:
-        return self.get_shared(TableView._unite_dictionaries, name)
+        if name not in self.dictionaries:
+            storage_type = self.schema.get_column(name).storage_type
+            value_type = pa.string() if storage_type is StorageType.TEXT else ARROW_TYPES[storage_type]
+            self.dictionaries.setdefault(name, _unite_dictionaries(self.synopses, name, value_type))
+        return self.dictionaries[name]
 
     def is_category(self, name: str) -> bool:
         return name in self.schema.group_columns or self.schema.get_column(name).storage_type is StorageType.TEXT
@@ -65,8 +86,3 @@ class TableView:
         """Refuse the numbers that are categories in some synopses only."""
         if self._regrouped_columns and not self._regrouped_columns.isdisjoint(collect_all_columns(aggregation)):
             raise build_needs_exact_error("a model was built for other group columns than the table has")
-
-    def _unite_dictionaries(self, name: str) -> Dictionary:
-        storage_type = self.schema.get_column(name).storage_type
-        value_type = pa.string() if storage_type is StorageType.TEXT else ARROW_TYPES[storage_type]
-        return Dictionary(value_type, [stored.synopsis.dictionaries.get(name) for stored in self.synopses])

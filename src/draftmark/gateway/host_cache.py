@@ -1,0 +1,118 @@
+"""Files that one gateway process of a host downloads or builds, and that all of them map."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Awaitable, Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError
+from draftmark.storage.host_slots import hold_slot
+from draftmark.storage.model_files import FileReference, ModelFileStore
+from draftmark.storage.model_transfer import FileDownload
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+FILE_GRACE_PERIOD_S = 30.0
+_LOCK_TIMEOUT_S = 0.5  # For a file of no size.
+_MAX_LOCK_TIMEOUT_S = 5.0
+_MAX_PARALLEL_DOWNLOAD_COUNT = 16
+_THREAD_COUNT = 4
+_MIN_LARGE_BYTES = 32 << 20  # Its disk accesses have no timeout, and its downloads are spread over its holders.
+_CACHE_TIMEOUT_S = 0.7  # For one disk access to a file of no size. After it, the file stays in memory.
+_MIN_CACHE_BYTES_PER_S = 10_000_000
+_CACHE_BYPASS_S = 10.0
+
+
+class HostCache:
+    """Has threads of its own, so that neither a backlog of queries nor a large file can delay the next watermark."""
+
+    def __init__(self, context: ProcessContext) -> None:
+        self.fetched_bytes = 0
+        self.fetched_wire_bytes = 0
+        self._context = context
+        self._model_files = ModelFileStore(context.gateway_config.cache_directory / "models", is_durable=False)
+        # By whether a file is large.
+        self._executors = [ThreadPoolExecutor(_THREAD_COUNT, "model-disk") for _ in range(2)]
+        self._download_slots = [asyncio.Semaphore(_MAX_PARALLEL_DOWNLOAD_COUNT) for _ in range(2)]
+        self._bypass_until_s = 0.0
+
+    def close(self) -> None:
+        for executor in self._executors:
+            executor.shutdown(wait=False)
+
+    async def access_disk(self, size_bytes: int, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        """Raise OSError if the disk fails or, unless `size_bytes` is large, if it is or has just been slow."""
+        timeout_s = _compute_timeout_s(size_bytes)
+        if timeout_s and time.monotonic() < self._bypass_until_s:
+            raise OSError("the cache directory is bypassed after a timeout")
+        try:
+            async with asyncio.timeout(timeout_s):
+                executor = self._executors[timeout_s is None]
+                return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
+        except TimeoutError:
+            self._bypass_disk()
+            raise
+
+    async def retain_files(self, store: ModelFileStore, *arguments: Any) -> None:
+        with contextlib.suppress(OSError):
+            await self.access_disk(_MIN_LARGE_BYTES, store.retain_files, *arguments)
+
+    async def retain_model_files(self, digests: Collection[str]) -> None:
+        await self.retain_files(self._model_files, digests, FILE_GRACE_PERIOD_S)
+
+    async def read_model_file(self, reference: FileReference) -> memoryview:
+        async with self._download_slots[reference.size_bytes >= _MIN_LARGE_BYTES]:
+            return await self.get_file(
+                self._model_files, reference.digest, reference.size_bytes, lambda: self._download_file(reference)
+            )
+
+    async def get_file(
+        self, store: ModelFileStore, key: str, size_bytes: int, produce: Callable[[], Awaitable[memoryview]]
+    ) -> memoryview:
+        """Map the file, after one process of the host has produced it. It stays in memory while the disk is slow.
+
+        `size_bytes` may be a guess. Only disk accesses time out. If a slow `produce` did, every process of an
+        overloaded host would repeat it.
+        """
+        content, timeout_s, path = None, _compute_timeout_s(size_bytes), store.get_path(key)
+        if timeout_s and time.monotonic() < self._bypass_until_s:
+            with contextlib.suppress(DraftmarkError):
+                return await produce()
+            self._bypass_until_s = 0.0  # The cache may have what no node serves.
+        lock_timeout_s = min(_LOCK_TIMEOUT_S + size_bytes / _MIN_CACHE_BYTES_PER_S / 10, _MAX_LOCK_TIMEOUT_S)
+        try:
+            async with hold_slot(path, 1, lock_timeout_s, timeout_s, is_exempt=path.exists):
+                if (cached := await self.access_disk(size_bytes, store.map_file, key)) is not None:
+                    return cached
+                content = await produce()
+                await self.access_disk(len(content), store.write_file, key, content)
+                return await self.access_disk(len(content), store.map_file, key, False) or content
+        except OSError as error:
+            if isinstance(error, TimeoutError):
+                self._bypass_disk()
+            logger.warning("keeping the file %s in memory, because the cache failed: %r", key, error)
+            return content or await produce()
+
+    def _bypass_disk(self) -> None:
+        self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S
+
+    async def _download_file(self, reference: FileReference) -> memoryview:
+        if reference.size_bytes >= _MIN_LARGE_BYTES:  # All gateway hosts fetch at once, so one holder would limit it.
+            holders = tuple(random.sample(reference.holders, len(reference.holders)))
+            reference = FileReference(reference.digest, reference.size_bytes, holders)
+        download = FileDownload(self._context, reference)
+        content = await download.fetch_content()
+        self.fetched_bytes += len(content)
+        self.fetched_wire_bytes += download.wire_bytes
+        return content
+
+
+def _compute_timeout_s(size_bytes: int) -> float | None:
+    return _CACHE_TIMEOUT_S + size_bytes / _MIN_CACHE_BYTES_PER_S if size_bytes < _MIN_LARGE_BYTES else None

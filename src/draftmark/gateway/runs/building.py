@@ -1,0 +1,127 @@
+"""Builds a run's file from the contents of its model files. No I/O."""
+
+import functools
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from draftmark.gateway.runs.run_files import RunInfo, pack_trailer
+from draftmark.model.coding.synopsis_format import decode_synopsis
+from draftmark.model.container import pack_arrays
+from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
+from draftmark.model.fitting.merging import merge_synopses
+from draftmark.model.fitting.messages import decode_plan
+from draftmark.model.fitting.policy import choose_settled_budget
+from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.synopsis.parts import Synopsis
+from draftmark.model.synopsis.priorities import MAX_LEVEL
+from draftmark.storage.model_files import Buffer
+
+_SETTINGS = FittingSettings()
+_LAYOUT_EXPANSION = 1.8  # A guess of the bytes of a laid-out sample, per byte of the decoded one.
+_STORED_VALUE_BYTES = 10  # Of a grid's value, with its share of the prefix sums' edges.
+_GRID_SHARE = 0.3  # Of a run that needs reducing.
+_MIN_VALUE_COUNT = 100_000
+_MAX_LAYOUT_COUNT = 3
+
+_decode_cached_plan = functools.lru_cache(4)(decode_plan)
+
+
+class BuildRequest(msgspec.Struct, frozen=True):
+    """Its contents are the files of `info.digests`, and then their plans."""
+
+    info: RunInfo
+    plan_indices: tuple[int | None, ...]  # Among the contents, for each model file.
+
+
+def _choose_level(level_counts: np.ndarray, max_row_count: float) -> int:
+    """Return the lowest level with at most `max_row_count` sampled rows.
+
+    The level depends on the draw, but not on the priority of any row that it keeps: that row counts at all lower levels
+    too. So the kept rows have the inclusion probabilities of a fixed level, as in priority sampling.
+    """
+    max_row_count = max(max_row_count, _SETTINGS.exact_row_count)
+    return min(int(np.sum(level_counts[::-1].cumsum() > max_row_count)), MAX_LEVEL)
+
+
+def _count_levels(synopsis: Synopsis) -> np.ndarray:
+    return np.bincount(synopsis.sample.levels, minlength=MAX_LEVEL + 1)
+
+
+def _estimate_row_bytes(synopsis: Synopsis) -> float:
+    return _LAYOUT_EXPANSION * (2 + sum(column.type.byte_width for column in synopsis.sample.columns.values()))
+
+
+def _count_values(synopsis: Synopsis) -> int:
+    tiers = (tier for stratum_set in synopsis.stratum_sets for tier in stratum_set.tiers)
+    return sum(grid.values.size for tier in tiers for grid in (tier.totals, tier.bins) if grid)
+
+
+class _RunBuilder:
+    def __init__(self, request: BuildRequest, contents: Sequence[Buffer]) -> None:
+        self._request, self._contents = request, contents
+        self._is_reduced, self._point_bytes = False, 0.0
+
+    def _thin_sample(self, synopsis: Synopsis, level: int) -> Synopsis:
+        if level <= synopsis.sample.level:
+            return synopsis
+        self._is_reduced = True
+        return thin_sample(synopsis, level)
+
+    def _decode_files(self) -> Iterator[Synopsis]:
+        """Yield the newest first, whose codes the sum gets. Thinning here bounds the memory of the sum."""
+        level_counts = np.zeros(MAX_LEVEL + 1, np.int64)
+        for index, plan_index in reversed(list(enumerate(self._request.plan_indices))):
+            shared = None if plan_index is None else _decode_cached_plan(bytes(self._contents[plan_index]))
+            synopsis = decode_synopsis(data := bytes(self._contents[index]), shared.reference if shared else None)
+            row_bytes = shared.sampled_row_bytes if shared else synopsis.schema.raw_row_bytes
+            self._point_bytes += min(len(synopsis.sample.levels) * row_bytes, len(data))
+            level_counts += _count_levels(synopsis)
+            max_row_count = self._request.info.max_bytes / _estimate_row_bytes(synopsis)
+            yield self._thin_sample(synopsis, _choose_level(level_counts, max_row_count))
+
+    def _add_files(self) -> Synopsis:
+        plan_indices = self._request.plan_indices
+        synopsis = merge_synopses(self._decode_files()) if len(plan_indices) > 1 else next(self._decode_files())
+        if len(set(plan_indices)) > 1:  # The sum has a tier for each combination of the plans' resolutions.
+            budget = choose_settled_budget(synopsis.schema, synopsis.row_count, _SETTINGS)
+            synopsis = coarsen_grids(synopsis, budget.value_count, _SETTINGS)
+        return synopsis
+
+    def _reduce_synopsis(self, synopsis: Synopsis, max_bytes: float) -> Synopsis:
+        """Return a synopsis whose layout is estimated to have at most `max_bytes`."""
+        row_bytes, value_count = _estimate_row_bytes(synopsis), _count_values(synopsis)
+        grid_bytes = max(_GRID_SHARE * max_bytes, max_bytes - row_bytes * len(synopsis.sample.levels))
+        if value_count > (max_value_count := max(grid_bytes / _STORED_VALUE_BYTES, _MIN_VALUE_COUNT)):
+            synopsis, self._is_reduced = coarsen_grids(synopsis, max_value_count, _SETTINGS), True
+        sample_bytes = max_bytes - min(_STORED_VALUE_BYTES * _count_values(synopsis), grid_bytes)
+        return self._thin_sample(synopsis, _choose_level(_count_levels(synopsis), sample_bytes / row_bytes))
+
+    def build_file(self) -> list[bytes]:
+        """Each stratum keeps one entry, and a sample may keep `exact_row_count` rows, whatever `max_bytes` is."""
+        info, synopsis = self._request.info, self._add_files()
+        if synopsis.row_count != info.rows.row_count:
+            raise ValueError(f"the files have {synopsis.row_count} rows, but their records have {info.rows.row_count}")
+        target_bytes, stored = float(info.max_bytes), None
+        for _ in range(_MAX_LAYOUT_COUNT):
+            if (reduced := self._reduce_synopsis(synopsis, target_bytes)) is synopsis and stored:
+                break
+            synopsis, stored = reduced, None  # Frees the earlier layout first.
+            stored = StoredSynopsis(synopsis)
+            if (size_bytes := stored.measure_resident_bytes()) <= info.max_bytes:
+                break
+            sample_bytes = _estimate_row_bytes(synopsis) * len(synopsis.sample.levels)
+            target_bytes = (sample_bytes + _STORED_VALUE_BYTES * _count_values(synopsis)) * info.max_bytes / size_bytes
+            target_bytes *= 0.9
+        del synopsis, reduced
+        body = pack_arrays(stored)
+        info = replace(info, is_reduced=self._is_reduced, size_bytes=len(body), point_bytes=int(self._point_bytes))
+        return [body, pack_trailer(body, info)]
+
+
+def build_run(request: BuildRequest, contents: Sequence[Buffer]) -> list[bytes]:
+    """Return the consecutive parts of the file."""
+    return _RunBuilder(request, contents).build_file()

@@ -1,0 +1,162 @@
+"""Worker processes that build runs, so that a build never holds the GIL of a process that answers queries.
+
+A gateway has threads, so it cannot fork. Before it starts any, it forks a server that forks its workers on demand. They
+share its loaded modules and kernels, touch no file, and end with the gateway.
+"""
+
+import asyncio
+import contextlib
+import logging
+import mmap
+import os
+import signal
+import socket
+import struct
+import time
+import traceback
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from typing import NoReturn
+
+import msgspec
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.runs.building import BuildRequest, build_run
+from draftmark.storage.model_files import Buffer
+
+logger = logging.getLogger(__name__)
+
+_LENGTH = struct.Struct("<Q")
+_MIN_MAPPED_BYTES = 1 << 20
+_IDLE_TIMEOUT_S = 30.0
+
+_fork_server: socket.socket | None = None
+
+
+def _send_frame(connection: socket.socket, *parts: Buffer) -> None:
+    for part in (_LENGTH.pack(sum(map(len, parts))), *parts):
+        connection.sendall(part)
+
+
+def _receive_bytes(connection: socket.socket, size_bytes: int) -> memoryview:
+    """A large buffer is mapped, since `bytearray` would zero it while it holds the GIL."""
+    is_large = size_bytes >= _MIN_MAPPED_BYTES
+    remainder = content = memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE) if is_large else bytearray(size_bytes))
+    while remainder:
+        if not (received_bytes := connection.recv_into(remainder, 0, socket.MSG_WAITALL)):
+            raise ConnectionResetError("the other process has closed the connection")
+        remainder = remainder[received_bytes:]
+    return content
+
+
+def _receive_frame(connection: socket.socket) -> memoryview:
+    return _receive_bytes(connection, _LENGTH.unpack(_receive_bytes(connection, _LENGTH.size))[0])
+
+
+def _serve_request(connection: socket.socket) -> None:
+    """The response is an error message, or else an empty frame and the file."""
+    request, content_count = msgspec.msgpack.decode(_receive_frame(connection), type=tuple[BuildRequest, int])
+    contents = [_receive_frame(connection) for _ in range(content_count)]
+    try:
+        parts = build_run(request, contents)
+    except Exception:
+        _send_frame(connection, traceback.format_exc().encode())
+    else:
+        _send_frame(connection)
+        _send_frame(connection, *parts)
+
+
+def _run_worker(connection: socket.socket) -> NoReturn:
+    try:
+        with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
+            file.write("1000")  # Its loss costs the least.
+        while True:
+            _serve_request(connection)
+    finally:
+        os._exit(0)
+
+
+def _run_fork_server(connection: socket.socket) -> NoReturn:
+    """Fork a worker for each descriptor that arrives."""
+    os.setpgid(0, 0)
+    try:
+        os.closerange(3, connection.fileno())
+        os.closerange(connection.fileno() + 1, 2**31 - 1)
+        while descriptors := socket.recv_fds(connection, 1, 1)[1]:
+            with contextlib.suppress(ChildProcessError):
+                while os.waitpid(-1, os.WNOHANG)[0]:
+                    pass
+            with socket.socket(fileno=descriptors[0]) as worker_connection, contextlib.suppress(OSError):
+                if not os.fork():
+                    connection.close()
+                    _run_worker(worker_connection)
+    finally:
+        os.killpg(0, signal.SIGKILL)
+        os._exit(0)
+
+
+def start_fork_server() -> None:
+    """The calling process must not have threads yet."""
+    global _fork_server
+    _fork_server, connection = socket.socketpair()
+    if not os.fork():
+        _run_fork_server(connection)
+    connection.close()
+
+
+def _start_worker() -> socket.socket | None:
+    """Return None if this process has no fork server, or if that has died."""
+    if _fork_server is None:
+        return None
+    connection, worker_connection = socket.socketpair()
+    with worker_connection:
+        try:
+            socket.send_fds(_fork_server, [b"\0"], [worker_connection.fileno()], socket.MSG_DONTWAIT)
+        except OSError as error:
+            logger.warning("building a run in a thread, because the fork server failed: %r", error)
+            connection.close()
+            return None
+    return connection
+
+
+def _call_worker(connection: socket.socket, request: BuildRequest, contents: Sequence[Buffer]) -> memoryview:
+    for frame in (msgspec.msgpack.encode((request, len(contents))), *contents):
+        _send_frame(connection, frame)
+    if message := _receive_frame(connection):
+        raise DraftmarkError(ErrorCode.INTERNAL, f"building a run failed: {bytes(message).decode()}")
+    return _receive_frame(connection)
+
+
+def _build_in_thread(request: BuildRequest, contents: Sequence[Buffer]) -> memoryview:
+    return memoryview(b"".join(build_run(request, contents)))
+
+
+class WorkerPool:
+    def __init__(self) -> None:
+        self._idle_workers: list[tuple[socket.socket, float]] = []  # With the time of their last use, ascending.
+
+    def stop_workers(self, min_idle_s: float = _IDLE_TIMEOUT_S) -> None:
+        while self._idle_workers and time.monotonic() - self._idle_workers[0][1] >= min_idle_s:
+            self._idle_workers.pop(0)[0].close()
+
+    async def build_run(
+        self, executor: Executor, request: BuildRequest, contents: Sequence[Buffer], timeout_s: float
+    ) -> memoryview:
+        """A thread of `executor` waits for the worker. A worker that has died is replaced once."""
+        loop = asyncio.get_running_loop()
+        for may_reuse in (True, False):
+            if not (connection := self._idle_workers.pop()[0] if may_reuse and self._idle_workers else _start_worker()):
+                return await loop.run_in_executor(executor, _build_in_thread, request, contents)
+            call = executor.submit(_call_worker, connection, request, contents)
+            try:
+                content = await asyncio.wait_for(asyncio.wrap_future(call), timeout_s)
+            except BaseException as error:
+                connection.shutdown(socket.SHUT_RDWR)
+                call.add_done_callback(lambda _, close=connection.close: close())  # type: ignore[misc]
+                if not isinstance(error, OSError):
+                    raise
+                logger.warning("a worker that builds runs has failed: %r", error)
+            else:
+                self._idle_workers.append((connection, time.monotonic()))
+                return content
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "two workers died or timed out while building a run")
