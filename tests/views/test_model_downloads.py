@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from draftmark.gateway import model_cache
+from draftmark.gateway import host_cache
 from draftmark.storage.model_files import FileReference, ModelFileStore, compute_digest
 from draftmark.storage.model_transfer import FileDownload
 
@@ -22,16 +22,17 @@ def count_downloads(cache_directory, process_count, download_s):
 
     async def read_file_in_each_process():
         context = SimpleNamespace(gateway_config=SimpleNamespace(cache_directory=cache_directory))
-        caches = [model_cache.ModelCache(context, lambda _: None) for _ in range(process_count)]
-        contents = await asyncio.wait_for(asyncio.gather(*(cache._read_file(REFERENCE) for cache in caches)), 60)
+        caches = [host_cache.HostCache(context) for _ in range(process_count)]
+        contents = await asyncio.wait_for(asyncio.gather(*(cache.read_model_file(REFERENCE) for cache in caches)), 60)
         assert contents == [CONTENT] * process_count
-        await asyncio.gather(*(cache.close() for cache in caches))
+        for cache in caches:
+            cache.close()
         timeout_count = sum(cache._bypass_until_s > 0 for cache in caches)
         return sum(cache.fetched_bytes for cache in caches) // len(CONTENT), timeout_count
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(FileDownload, "fetch_content", fetch_content)
-        patch.setattr(model_cache, "_DOWNLOAD_LOCK_TIMEOUT_S", 600)
+        patch.setattr(host_cache, "_LOCK_TIMEOUT_S", 600)
         return asyncio.run(read_file_in_each_process())
 
 
@@ -42,12 +43,12 @@ def test_slow_download_is_shared(tmp_path, monkeypatch):
         return future
 
     monkeypatch.setattr(ThreadPoolExecutor, "submit", run_inline)  # No disk access waits for a thread.
-    assert count_downloads(tmp_path, 4, download_s=2 * model_cache._CACHE_TIMEOUT_S) == (1, 0)
+    assert count_downloads(tmp_path, 4, download_s=2 * host_cache._CACHE_TIMEOUT_S) == (1, 0)
 
 
 def test_blocked_disk_write_delays_no_process(tmp_path, monkeypatch):
     is_released = threading.Event()
-    monkeypatch.setattr(model_cache, "_CACHE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(host_cache, "_CACHE_TIMEOUT_S", 0.05)
     monkeypatch.setattr(ModelFileStore, "write_file", lambda *_: is_released.wait())
     try:
         assert count_downloads(tmp_path, 3, download_s=0) == (3, 3)

@@ -21,7 +21,7 @@ ResultT = TypeVar("ResultT")
 
 FILE_GRACE_PERIOD_S = 30.0
 _LOCK_TIMEOUT_S = 0.5  # For a file of no size.
-_MAX_LOCK_TIMEOUT_S = 5.0
+_LOCK_BYTES_PER_S, _MAX_EXTRA_LOCK_S = 100_000_000, 4.5  # Taking over a large file wastes more work.
 _MAX_PARALLEL_DOWNLOAD_COUNT = 16
 _THREAD_COUNT = 4
 _MIN_LARGE_BYTES = 32 << 20  # Its disk accesses have no timeout, and its downloads are spread over its holders.
@@ -86,7 +86,7 @@ class HostCache:
             with contextlib.suppress(DraftmarkError):
                 return await produce()
             self._bypass_until_s = 0.0  # The cache may have what no node serves.
-        lock_timeout_s = min(_LOCK_TIMEOUT_S + size_bytes / _MIN_CACHE_BYTES_PER_S / 10, _MAX_LOCK_TIMEOUT_S)
+        lock_timeout_s = _LOCK_TIMEOUT_S + min(size_bytes / _LOCK_BYTES_PER_S, _MAX_EXTRA_LOCK_S)
         try:
             async with hold_slot(path, 1, lock_timeout_s, timeout_s, is_exempt=path.exists):
                 if (cached := await self.access_disk(size_bytes, store.map_file, key)) is not None:

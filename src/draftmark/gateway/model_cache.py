@@ -216,14 +216,8 @@ class ModelCache:
         try:
             async with table.lock:
                 await table.runs.refresh_listing()
-                files, models, infos = table.files, table.latest, table.runs.list_runs()
-                assert models is not None
-                served = files.find_cover(infos, all(models.digests))
-                is_served = [run.info for run in models.runs] == [info for span in served for info in span.runs]
-                if not is_served and all(span.runs for span in served):
-                    if runs := await table.runs.map_runs([info for span in served for info in span.runs]):
-                        dictionaries = await table.runs.load_dictionaries(runs)
-                        await self._store.run_in_thread(models.replace_runs, runs, dictionaries)
+                is_served = await self._serve_best_runs(table)
+                files, infos = table.files, table.runs.list_runs()
                 busy_ranges = table.runs.list_busy_ranges()
                 cover, jobs = files.plan_compaction(infos, busy_ranges, tick, table.retention_us, core_count)
                 table.is_compact = (
@@ -240,6 +234,19 @@ class ModelCache:
             _log_failure("compacting models", error)
         finally:
             table.is_compacting = False
+
+    async def _serve_best_runs(self, table: _Table) -> bool:
+        """Return whether `table.latest` now has them."""
+        models = table.latest
+        assert models is not None
+        cover = table.files.find_cover(table.runs.list_runs(), all(models.digests))
+        infos = [info for span in cover for info in span.runs]
+        if infos == [run.info for run in models.runs]:
+            return True
+        if not all(span.runs for span in cover) or not (runs := await table.runs.map_runs(infos)):
+            return False
+        await self._store.run_in_thread(models.replace_runs, runs, await table.runs.load_dictionaries(runs))
+        return True
 
     async def _await_compaction(self, table: _Table, build: asyncio.Task[Run]) -> None:
         try:
