@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.axes import NumberAxis
@@ -63,7 +64,10 @@ def collect_rows(
     row_budget: float,
     id_column: str = "",
 ) -> MatchedRows:
-    """Return the passing sampled rows of the listed groups, in one synopsis. A NULL in `id_column` is arbitrary."""
+    """Return the passing sampled rows of the listed groups, in one synopsis.
+
+    A NULL in `id_column` is arbitrary, and a text has its index in the synopsis's dictionary without NULL.
+    """
     view, index, (base, base_cells, _) = grouping.view, choice.synopsis_index, select_base(grouping, choice)
     is_listed = (base_groups := base.find_groups(choice.group_ids)) >= 0
     scales, stored = np.zeros(len(base.group_ids)), view.synopses[index]
@@ -86,9 +90,8 @@ def collect_rows(
     matched = MatchedRows(cells[kept], weights[matches[kept]], values[kept], np.outer(scales, _list_magnitudes(value)))
     if not id_column:
         return matched
-    return matched._replace(
-        ids=convert_to_numpy(decode_rows(view, index, rows, {id_column}, indices[kept])[0].chunk(0))
-    )
+    ids = decode_rows(view, index, rows, {id_column}, indices[kept])[0].chunk(0)
+    return matched._replace(ids=convert_to_numpy(ids.indices if pa.types.is_dictionary(ids.type) else ids))
 
 
 def _list_magnitudes(value: ValueColumn) -> np.ndarray:
