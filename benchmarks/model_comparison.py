@@ -123,18 +123,15 @@ def _count_cells(cell_table):
     """
     cells = {name: cell_table[name].to_numpy() for name in cell_table.column_names if name != "key"}
     estimates = cells["estimate"]
-    with np.errstate(divide="ignore", invalid="ignore"):
+    with np.errstate(invalid="ignore"):
         distances = np.maximum(estimates - cells["low"], cells["high"] - estimates)
-        magnitudes = (cells["high"] - cells["low"]) / 2 / cells["half_width"]
-        has_cancellation = magnitudes > (1 + 1e-6) * np.abs(cells["truth"])
-    scales = np.maximum(np.abs(estimates), np.where(has_cancellation, magnitudes, 0))
     flags = {
         "cells": np.ones(len(estimates), bool),
         "covered": cells["is_covered"],
         "within": cells["is_accurate"],
-        "certified": distances <= MAX_ERROR * scales,
+        "certified": cells["is_certified"],
         "certified_net": distances <= MAX_ERROR * np.abs(estimates),
-        "certified_half": cells["is_certified"],
+        "certified_half": cells["half_width"] <= MAX_ERROR,
         "gross": cells["is_gross_miss"],
     }
     is_group = cells["value_index"] == 0

@@ -2,8 +2,9 @@
 
 python -m benchmarks.sustained --generator freight --seed 11
 
-Beside the timed queries, --check queries of each scored mix run in `model` mode. After the run, they are scored against
-`exact` at their watermarks. The run is shortened if its rows would fill the disk.
+Beside the timed queries, --check queries of each --scored-mix run in `model` mode. After the run, they are scored
+against `exact` at their watermarks. The run is shortened if its rows would fill the disk. With --server-python, the
+same clients measure the cluster of another checkout. The last lines are the summary.
 """
 
 import json
@@ -79,7 +80,10 @@ def summarize_interval(first: Report, last: Report, outcomes: Sequence[Outcome])
 
 
 def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[Outcome]) -> Report:
-    """A pair is for the cells with 10,000+ and 100,000+ rows. A query without a complete answer counts as refused."""
+    """A pair is the mean percentage per query of the cells with 10,000+ and with 100,000+ rows.
+
+    A query without a complete answer counts as refused.
+    """
 
     def score_outcome(outcome: Outcome) -> pa.Table | None:
         query = queries[outcome.query_index]
@@ -97,18 +101,21 @@ def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[
     cells = pa.concat_tables(tables)
     (overall,) = summarize_cells(cells)
     bands = [row for size in (10_000, 100_000) for row in summarize_cells(cells, (), size) if row["cells"]]
-    summary = {"scored": len(tables)} | {name: overall[name] for name in ("refused", "cover_95", "missing")}
-    for name in ("query_cover_95", "within_2", "query_within_2", "certified", "query_certified"):
+    summary = {"scored": len(tables), "unscored": len(outcomes) - len(tables)}
+    summary |= {
+        name: overall[name] for name in ("refused", "cover_95", "missing", "empty_unmarked", "zero_width_misses")
+    }
+    for name in ("query_cover_95", "query_certified", "query_within_2"):
         summary[name] = "/".join(f"{band[name]:.1f}" for band in bands)
     return summary | {"query_gross": f"{overall['query_gross'] or 0:.3f}"}
 
 
-def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan) -> Report:
+def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mixes: Sequence[str]) -> Report:
     table_name, interval_s = plan.dataset.create_generator().schema.name, plan.duration_s / _INTERVAL_COUNT
     _, schedule = build_schedule(replace(plan, checked_answer_count=0))
     scored_plan = replace(plan, queries_per_s=plan.checked_answer_count / plan.duration_s)
     scored = {
-        mix: build_schedule(replace(scored_plan, mix=mix, query_seed=plan.query_seed + 1)) for mix in _SCORED_MIXES
+        mix: build_schedule(replace(scored_plan, mix=mix, query_seed=plan.query_seed + 1)) for mix in scored_mixes
     }
     process_count = math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS)
     worker_count = process_count + len(scored) + plan.ingest.process_count
@@ -134,7 +141,11 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan) -> Report
         "intervals": [
             summarize_interval(*pair, items) for pair, items in zip(pairwise(samples), intervals, strict=True)
         ],
-        "total": {"duration_s": plan.duration_s, **Counter(outcome.status for outcome in outcomes)}
+        "total": {
+            "queries_per_s": plan.queries_per_s,
+            "duration_s": plan.duration_s,
+            **Counter(outcome.status for outcome in outcomes),
+        }
         | summarize_interval(samples[0], samples[-1], outcomes)
         | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "visible_max_ms": ingest["ingest latency"][1]["max_ms"]}
         | {"memory_gb": psutil.virtual_memory().used / 1e9},
@@ -147,7 +158,8 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan) -> Report
 
 def main() -> None:
     parser = create_parser(__doc__.splitlines()[0])
-    parser.set_defaults(query_gateways=16, rows=60_000_000, duration=300, check=200, mix="standard")
+    parser.set_defaults(query_gateways=16, rows=60_000_000, duration=300, check=300, mix="standard")
+    parser.add_argument("--scored-mix", nargs="+", default=_SCORED_MIXES, help="the mixes of the --check queries")
     options = parser.parse_args()
     row_bytes = DatasetSpec(options.generator, options.seed, 100_000).create_generator().schema.raw_row_bytes
     rows_per_s = options.ingest_rate or DEFAULT_INGEST_BYTES_PER_S // row_bytes
@@ -173,7 +185,9 @@ def main() -> None:
         benchmark = Benchmark(Path(name), options)
         with benchmark.run_cluster():
             benchmark.load_table()
-            report = run_traffic(open_target(Path(name, "query")), open_target(Path(name, "ingest")), plan)
+            report = run_traffic(
+                open_target(Path(name, "query")), open_target(Path(name, "ingest")), plan, options.scored_mix
+            )
     if options.json:
         options.json.write_text(json.dumps(report, indent=1))
     intervals = report.pop("intervals")

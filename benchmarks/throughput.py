@@ -2,8 +2,7 @@
 
 python benchmarks/throughput.py
 
-This file needs only `create_generator` and the `draftmark` command of the same interpreter, so a copy of it also
-measures other commits.
+With --server-python, the same clients measure the cluster of another checkout.
 """
 
 import argparse
@@ -28,8 +27,8 @@ _LOAD_PROCESS_COUNT = 6
 _STREAM_PROCESS_COUNT = 3
 
 
-def run_command(*arguments: object, environment: Mapping[str, str] | None = None) -> str:
-    command = [sys.executable, "-m", "draftmark", *map(str, arguments)]
+def run_command(*arguments: object, environment: Mapping[str, str] | None = None, python: str = sys.executable) -> str:
+    command = [python, "-m", "draftmark", *map(str, arguments)]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, env=environment).stdout
 
 
@@ -51,6 +50,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
         parser.add_argument(f"--{name}", type=lambda text: int(float(text)), default=default, help=help_text)
     parser.add_argument("--generator", default="freight", help="the data set")
     parser.add_argument("--mix", help="the query mix, if not the default of `bench load`")
+    parser.add_argument("--server-python", default=sys.executable, help="runs the cluster, such as another commit's")
     parser.add_argument("--json", type=Path, help="write the full reports here")
     return parser
 
@@ -67,7 +67,7 @@ class Benchmark:
         options, directory = self._options, self._directory / "cluster"
         gateway_count = options.query_gateways + options.ingest_gateways
         arguments = ("--directory", directory, "--nodes", options.nodes, "--gateways", gateway_count)
-        run_command("cluster", "up", *arguments, environment=environment)
+        run_command("cluster", "up", *arguments, environment=environment, python=options.server_python)
         try:
             cluster = json.loads((directory / "cluster.json").read_text())
             for role, indices in (
@@ -79,7 +79,7 @@ class Benchmark:
                 (self._directory / role / "cluster.json").write_text(content)
             yield
         finally:
-            run_command("cluster", "down", "--directory", directory)
+            run_command("cluster", "down", "--directory", directory, python=options.server_python)
 
     def load_table(self) -> Report:
         """Insert the initial rows as fast as possible, and wait until they are trained."""

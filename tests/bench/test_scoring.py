@@ -88,7 +88,8 @@ def test_groups_are_counted_by_their_marking():
     ("interval", "expected"),
     [
         ((20_100, 19_700, 20_500), (True, True, True, False)),
-        ((20_100, 19_699, 20_501), (True, True, False, False)),
+        ((20_100, 19_697, 20_503), (True, True, False, False)),
+        ((20_100, 20_000, 20_600), (True, True, False, False)),
         ((20_300, 20_290, 20_310), (False, True, True, False)),
         ((21_000, 20_600, 21_400), (False, False, True, False)),
         ((21_000, 20_700, 21_300), (False, False, True, True)),

@@ -122,10 +122,14 @@ def _score_aggregate(
     low = np.where(is_null, 0, np.where(np.isnan(low), -np.inf, low))
     high = np.where(is_null, 0, np.where(np.isnan(high), np.inf, high))
     tolerance = relative_tolerance * magnitude
-    error = np.where(is_unanswered, np.inf, np.abs(np.where(np.isnan(estimate), 0, estimate) - expected))
+    center = np.where(np.isnan(estimate), 0, estimate)
+    error = np.where(is_unanswered, np.inf, np.abs(center - expected))
     error = np.where(error <= tolerance, 0, error)
     half_width = np.where(is_unanswered, np.inf, (high - low) / 2)
     is_covered = (low - tolerance <= expected) & (expected <= high + tolerance)
+    distance = np.where(is_unanswered, np.inf, np.maximum(center - low, high - center))
+    has_cancellation = magnitude > (1 + 1e-6) * np.abs(expected)
+    scale = np.maximum(np.abs(center), np.where(has_cancellation, magnitude, 0))
     # An interval cannot contain NULL, so only a value that claims to be exact contradicts it.
     is_covered = np.where(is_undefined, np.isnan(estimate) | (low < high), is_covered)
     # Except for COUNT, the aggregates of a marked group describe it only if it has rows.
@@ -145,7 +149,7 @@ def _score_aggregate(
         "is_covered": is_covered,
         "is_accurate": error <= MAX_ERROR * magnitude,
         "is_accurate_to_truth": error <= MAX_ERROR * np.abs(expected),
-        "is_certified": half_width <= MAX_ERROR * magnitude,
+        "is_certified": distance <= MAX_ERROR * scale,
         "is_gross_miss": ~is_covered & (is_far | is_unanswered) & ~groups["is_refused"],
         "is_zero_width_miss": ~is_covered & (half_width == 0) & ~groups["is_empty_group"],
     }
