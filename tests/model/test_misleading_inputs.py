@@ -1,5 +1,6 @@
 """Inputs on which a plausible model gives a confident wrong answer."""
 
+import math
 from datetime import datetime
 
 import numpy as np
@@ -123,6 +124,15 @@ def test_totals_whose_signs_cancel_include_their_rounding(state, dtype):
     for function, expected in (("SUM", 7), ("AVG", 7 / ROW_COUNT)):
         _, low, high = table.estimate_cell(f"SELECT {function}(x) FROM events")
         assert low < expected < high
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound on rounding does not grow with the row count")
+def test_total_of_repeated_doubles_includes_their_rounding():
+    """All additions of 0.1 to a large total round in the same direction."""
+    values = np.repeat([0.1, -0.3], [1_500_000, 500_000])
+    table = LocalTable.build_in_state("deltas", *infer_table({"x": values}))
+    ((*_, low, high),) = table.list_cells("SELECT SUM(x) FROM events")
+    assert low <= math.fsum(values) <= high
 
 
 @pytest.mark.parametrize("state", ["settled", "streaming"])

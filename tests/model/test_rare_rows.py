@@ -216,7 +216,7 @@ def test_quotient_allows_for_new_and_for_computed_small_divisors(state):
 
 
 @pytest.mark.parametrize("state", ["settled", "streaming"])
-def test_quotient_by_a_difference_is_unbounded_only_if_ranges_overlap(state):
+def test_quotient_allows_for_small_differences_only_if_ranges_overlap(state):
     random = np.random.default_rng(1)
     starts = random.integers(0, 10**7, ROW_COUNT)
     ends = starts + replace_rows(random, random.integers(10**6, 2 * 10**6, ROW_COUNT), 1, 4)
@@ -230,12 +230,11 @@ def test_quotient_by_a_difference_is_unbounded_only_if_ranges_overlap(state):
         "fee": random.uniform(0, 20, ROW_COUNT),
     }
     table = build_events(state, columns)
-    assert_unbounded(
-        table,
+    table.assert_each_cell_covers(
         "SELECT AVG(price / (closed - opened)) FROM events",
-        "SELECT AVG(price / extract(epoch from done - ts)) FROM events",
+        "SELECT SUM(price / nullif(opened - closed, 0)) FROM events",
     )
-    table.assert_each_cell_covers("SELECT SUM(price / nullif(opened - closed, 0)) FROM events")
+    assert_unbounded(table, "SELECT AVG(price / extract(epoch from done - ts)) FROM events")
     assert table.list_cells("SELECT AVG(100 / (price - fee)) FROM events")[0].relative_half_width < 0.02
 
 

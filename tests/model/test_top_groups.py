@@ -66,9 +66,15 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     intervals = {key: cells[measure_index] for key, cells in complete.items() if estimates[key] is not None}
     threshold = sorted(low for _, low, _ in intervals.values())[-TOP_COUNT]
     assert {key for key, (_, _, high) in intervals.items() if high >= threshold} <= pruned.keys()
-    for key, cells in pruned.items():  # The listed groups share the budget, so inexact cells may move.
-        for (estimate, low, high), (expected, expected_low, expected_high) in zip(cells, complete[key], strict=True):
-            if expected is None or expected_low == expected_high:
+    leader_threshold = sorted(value for value in estimates.values() if value is not None)[-TOP_COUNT]
+    assert all(pruned[key][0][1] == 0 for key in pruned.keys() - complete.keys())
+    for key in pruned.keys() & complete.keys():  # The listed groups share the budget, so inexact cells may move.
+        for (estimate, low, high), (expected, expected_low, expected_high) in zip(
+            pruned[key], complete[key], strict=True
+        ):
+            if estimates[key] is None or estimates[key] < leader_threshold:  # It may have only its hard limits.
+                assert None in (low, expected_low) or max(low, expected_low) <= min(high, expected_high) + 1e-6
+            elif expected is None or expected_low == expected_high:
                 assert (estimate, low, high) == pytest.approx((expected,) * 3)
             else:
                 assert low <= expected <= high and expected_low <= estimate <= expected_high

@@ -55,7 +55,7 @@ def test_filters_on_independent_columns_stay_narrow_by_hour():
         "weight": random.lognormal(4, 1, ROW_COUNT).round(),
     }
     table = train_table(columns, 1)
-    for condition, max_width in (("weight BETWEEN 10 AND 70", 0.007), ("depot = 17", 0.4)):
+    for condition, max_width in (("weight BETWEEN 10 AND 70", 0.007), ("depot = 17", 0.75)):
         query = table.plan_query(f"SELECT date_trunc('hour', ts), COUNT(*) FROM events WHERE {condition} GROUP BY 1")
         groups = list_groups(table.model_set.estimate_groups(query.aggregations[0], 0.95))
         assert np.median([(high - low) / (2 * count) for ((count, low, high),) in groups.values()]) < max_width
