@@ -25,7 +25,7 @@ from draftmark.bench.query_mix import draw_queries
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.processes import allocate_ports, are_ports_free
 from draftmark.cluster.runtime import preload_modules
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.protocols.server import run_gateway
 
 GENERATOR = create_generator("freight", 1, 3_000_000)
@@ -76,10 +76,10 @@ def send_queries(config, interface, queries):
 async def measure_workloads(config, workloads, pool, client_count):
     estimate_groups, estimate_times_s = ModelSet.estimate_groups, []
 
-    def time_estimate(*arguments):
+    def time_estimate(*arguments, **options):
         start_s = time.process_time()
         try:
-            return estimate_groups(*arguments)
+            return estimate_groups(*arguments, **options)
         finally:
             estimate_times_s.append(time.process_time() - start_s)
 

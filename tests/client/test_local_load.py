@@ -24,8 +24,6 @@ from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.gateway.service import GatewayService
 from draftmark.ingest import admission
 from draftmark.ingest.shard_directory import MAX_TURN_BYTES, ShardDirectory
-from draftmark.model.compact_delta import needs_compact_deltas
-from draftmark.model.delta import choose_sample_rate
 from draftmark.protocols.http.handlers import _require_local_peer
 
 
@@ -125,12 +123,3 @@ def test_local_load_waits_for_a_training_backlog(kind, size_bytes, age_s, is_bus
     view = ServedView(ticks[-1], "complete", LoadedManifest("", Manifest(tables={"t": table})))
     service = SimpleNamespace(_view_cache=SimpleNamespace(latest_view=view, has_busy_gateway=is_busy))
     assert GatewayService._has_training_backlog(service, SimpleNamespace(table_id="t")) is expected
-
-
-def test_delta_of_a_bulk_load_has_a_bounded_sample():
-    point_counts = [row_count * choose_sample_rate(row_count) for row_count in (0, 8000, 10**5, 5 * 10**6, 10**8)]
-    assert point_counts == pytest.approx([0, 8000, 8192, 100_000, 125_000])
-    point_counts = [2e7 * choose_sample_rate(2 * 10**7, 2, 40, backlog_s) for backlog_s in (0, 10, 40, 600)]
-    assert point_counts == pytest.approx([125_000, 120_000, 60_000, 30_000])
-    assert choose_sample_rate(8_000_000, 4, 500, 600) == 125_000 / 8_000_000  # A slow tick of a stream.
-    assert needs_compact_deltas(row_count=40_000_000, host_count=40)

@@ -8,7 +8,7 @@ import pytest
 from draftmark.cluster import kernel_signatures
 from draftmark.cluster.kernel_signatures import Signature, SignatureTable, read_signatures, record_signatures
 from draftmark.cluster.kernels import compile_all_kernels, compile_signature
-from draftmark.model.cells.parts import add_cells
+from draftmark.model.estimation.intervals import bound_cells
 
 
 def test_recorded_signatures_include_those_of_the_warmup(tmp_path, monkeypatch):
@@ -17,7 +17,7 @@ def test_recorded_signatures_include_those_of_the_warmup(tmp_path, monkeypatch):
     record_signatures()
     table = read_signatures()
     decoded = {(pkgutil.resolve_name(item.kernel_name), table.decode_arguments(item)) for item in table.signatures}
-    assert (add_cells, add_cells.signatures[0]) in decoded
+    assert (bound_cells, bound_cells.signatures[0]) in decoded
 
 
 @pytest.mark.parametrize("is_aligned", [False, True])
@@ -35,11 +35,11 @@ def test_nested_record_type_survives_serialization(is_aligned):
     ("kernel_name", "type_entry"),
     [
         ("removed_kernel", ["scalar", "int64"]),
-        ("add_cells", ["scalar", "int64"]),
-        ("add_cells", ["scalar", "unknown"]),
-        ("add_cells", ["named_tuple", "draftmark.model.cells.parts:Part", {}]),
+        ("bound_cells", ["scalar", "int64"]),
+        ("bound_cells", ["scalar", "unknown"]),
+        ("bound_cells", ["named_tuple", "draftmark.model.estimation.cell_state:Predictor", {}]),
     ],
 )
 def test_outdated_signature_is_skipped(kernel_name, type_entry):
-    signature = Signature(f"draftmark.model.cells.parts:{kernel_name}", [0])
+    signature = Signature(f"draftmark.model.estimation.intervals:{kernel_name}", [0])
     assert not compile_signature(SignatureTable([type_entry]), signature)

@@ -4,8 +4,6 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
-from draftmark.model.training.sizing import compute_budget_bytes
-from draftmark.model.training.window_training import train_window
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.schema import Column, TableSchema
 
@@ -77,11 +75,6 @@ def infer_table(columns, *group_columns):
 
 def split_rows(rows, shard_count):
     return [rows.take(np.arange(shard, rows.num_rows, shard_count)) for shard in range(shard_count)]
-
-
-def train_file(schema, rows, shard_count=3, is_settled=True):
-    hosts = [[shard] for shard in split_rows(rows, shard_count)]
-    return train_window(schema, hosts, compute_budget_bytes(schema, len(rows), is_settled))
 
 
 def list_groups(estimates):

@@ -1,1 +1,0 @@
-"""The estimate and the errors of each cell of one mixture model."""

@@ -1,1 +1,0 @@
-"""Evaluation of an aggregation over all models: groups, points, pruning and intervals."""

@@ -1,1 +1,0 @@
-"""Answers from the cubes and sketches of windows."""

@@ -1,1 +1,0 @@
-"""Training without I/O: summaries, the plan, reports and their merger."""

@@ -1,1 +1,0 @@
-"""Lossless compression of model files for transfer."""
