@@ -708,3 +708,15 @@ def test_topic_of_another_kafka_cluster_needs_a_stream_id(client, table, produce
         consume_mirror("", {})
     consume_mirror("mirror", {0: 3})
     assert read_ids(client, table) == list(range(5))
+
+
+def test_nested_fields_are_stored_and_unknown_ones_counted(cluster, client, table, producer, start_consumer):
+    for index in range(3):
+        producer.produce(table, b'{"event": {"id": %d}, "new": 1, "newer": 2}' % index, partition=index % 2)
+    producer.flush()
+    assert "--field: column 'absent'" in start_consumer("--field", "absent=a").communicate(timeout=120)[1]
+    start_consumer("--field", "id=event.id", "--ignore-unknown-fields")
+    asyncio.run(wait_until(lambda: read_ids(client, table) == [0, 1, 2], 120))
+    with Session(cluster.gateways[1].http_url, cluster.token) as session:
+        metrics = session.get("/metrics").text
+    assert f'draftmark_stream_skipped_field_count{{table="{table}",topic="{table}"}} 6.0' in metrics

@@ -16,6 +16,7 @@ from draftmark.client import Client
 from draftmark.client.kafka.avro import AvroConverter
 from draftmark.client.kafka.consumer import Subscription, TopicConsumer
 from draftmark.client.kafka.decoding import RecordDecoder
+from draftmark.client.kafka.fields import parse_field_options
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 
@@ -39,6 +40,8 @@ _REGISTRY_VARIABLE = "DRAFTMARK_SCHEMA_REGISTRY"
 @click.option("--avro-schema", type=EXISTING_FILE, help="Read Avro records of this schema, without a header.")
 @click.option("--kafka-config", type=EXISTING_FILE, help="NAME=VALUE lines for librdkafka, such as TLS and SASL.")
 @click.option("--exclude-column", "excluded_names", multiple=True, metavar="NAME", help="A field not to store.")
+@click.option("--ignore-unknown-fields", is_flag=True, help="Skip and count the fields that are not columns.")
+@click.option("--field", "fields", multiple=True, metavar="COLUMN=PATH", help="Store a nested field, such as a.b.")
 @click.option("--epoch-unit", type=click.Choice(list(UNIT_EXPONENTS)), help="Read numbers as times since 1970.")
 @click.option("--decimal", type=click.Choice(["point", "comma"]), help="The decimal mark of numbers in strings.")
 @click.option("--date-order", type=click.Choice(["dmy", "mdy"]), help="The order in dates such as 01/02/2027.")
@@ -56,6 +59,8 @@ def consume(
     avro_schema: Path | None,
     kafka_config: Path | None,
     excluded_names: tuple[str, ...],
+    ignore_unknown_fields: bool,
+    fields: tuple[str, ...],
     skip_to: tuple[tuple[int, int], ...],
     stream_id: str,
     accept_unknown_topic: bool,
@@ -72,8 +77,9 @@ def consume(
     if dead_letter_topic == topic:
         raise click.UsageError("--dead-letter-topic must differ from --topic")
     notation = Notation(is_uniform=False, excluded_names=frozenset(excluded_names), **notation_options)
-    converter = AvroConverter(avro_schema.read_text() if avro_schema else None, schema_registry)
-    decoder = RecordDecoder(notation, converter.convert_value if schema_registry or avro_schema else None)
+    converter = AvroConverter(avro_schema.read_text() if avro_schema else None, schema_registry, bool(fields))
+    convert_to_json = converter.convert_value if schema_registry or avro_schema else None
+    decoder = RecordDecoder(notation, convert_to_json, parse_field_options(fields), ignore_unknown_fields)
     properties = (_read_properties(kafka_config) if kafka_config else {}) | {"bootstrap.servers": brokers}
     subscription = Subscription(
         properties, topic, group, dead_letter_topic, stream_id, dict(skip_to), accept_unknown_topic
@@ -87,8 +93,10 @@ def consume(
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, request_stop)
     gc.set_threshold(1_000_000)  # Above the records of a round, which collections would traverse repeatedly.
+    schema = client.get_table(table_name)
+    decoder.create_selector(schema, notation)
     try:
-        TopicConsumer(client, client.get_table(table_name), subscription, decoder).run_rounds(stop_event.is_set)
+        TopicConsumer(client, schema, subscription, decoder).run_rounds(stop_event.is_set)
     except KafkaException as error:
         raise click.ClickException(f"topic {topic} at {brokers}: {error.args[0].str()}") from None
 

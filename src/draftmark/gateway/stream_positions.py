@@ -23,6 +23,7 @@ _GAUGES = {
     "end_offset": "Sum of the partitions' reserved offsets",
     "lag_record_count": "Records that were waiting when each partition's last batch was reserved",
     "dead_letter_count": "Records sent to a dead-letter topic",
+    "skipped_field_count": "Unknown fields that were skipped, because they are not columns",
 }
 
 

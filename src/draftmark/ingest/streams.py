@@ -21,6 +21,7 @@ class StreamPosition(msgspec.Struct, frozen=True):
     topic_id: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Kafka's, or empty if unknown.
     record_digest: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Of the record at `record_offset`, likewise.
     marker_count: _Count = 0  # The last offsets before `end_offset` that had no record, such as transaction markers.
+    skipped_field_count: _Count = 0  # In the records before `end_offset`.
 
     @property
     def record_offset(self) -> int:

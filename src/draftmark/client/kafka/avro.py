@@ -54,7 +54,8 @@ class _Choices(list[Any]):
 class AvroConverter:
     """Records have no header if `schema_text` is given, and otherwise name their schema in the registry."""
 
-    def __init__(self, schema_text: str | None, registry_url: str) -> None:
+    def __init__(self, schema_text: str | None, registry_url: str, maps_nested_fields: bool = False) -> None:
+        self._encode = _encode_nested_value if maps_nested_fields else _encode_record
         if registry_url:
             _check_registry_url(registry_url)
         self._schema = None if schema_text is None else _parse_schema(schema_text)
@@ -65,7 +66,7 @@ class AvroConverter:
         stream = io.BytesIO(value)
         schema = self._schema or self._get_schema(stream.read(_HEADER_BYTES))
         try:
-            text = _encode_record(cast(Any, fastavro.schemaless_reader(stream, schema))["value"])
+            text = self._encode(cast(Any, fastavro.schemaless_reader(stream, schema))["value"])
         except Exception as error:  # fastavro raises many types for damaged input.
             raise make_input_error(f"the value is not valid Avro: {error!r}") from None
         if stream.tell() != len(value):
@@ -102,6 +103,17 @@ def _encode_record(record: Any) -> str:
         return _encode_json(record)
     members = [f"{_encode_json(name)}:{record.pop(name):f}" for name in names]
     return "{" + ",".join(filter(None, [*members, _encode_json(record)[1:-1]])) + "}"
+
+
+def _encode_nested_value(value: Any) -> str:
+    """Like `_encode_record`, at every depth."""
+    if isinstance(value, dict):
+        return (
+            "{" + ",".join([f"{_encode_json(key)}:{_encode_nested_value(item)}" for key, item in value.items()]) + "}"
+        )
+    if isinstance(value, list):
+        return "[" + ",".join(map(_encode_nested_value, value)) + "]"
+    return f"{value:f}" if isinstance(value, Decimal) else _encode_json(value)
 
 
 def _parse_schema(text: str) -> Any:

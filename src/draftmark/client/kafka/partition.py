@@ -2,6 +2,7 @@
 
 import bisect
 import time
+from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
@@ -137,7 +138,12 @@ class Partition:
     def skip_records(self, end_offset: int, last_record: Any = None) -> None:
         """`last_record` is the one before `end_offset`, if it exists. An unread partition starts at `end_offset`."""
         if self.position.start_offset < end_offset or self.position == StreamPosition():
-            position = StreamPosition(end_offset, end_offset, dead_letter_count=self.position.dead_letter_count)
+            position = StreamPosition(
+                end_offset,
+                end_offset,
+                dead_letter_count=self.position.dead_letter_count,
+                skipped_field_count=self.position.skipped_field_count,
+            )
             self._change_position(position if last_record is None else describe_last_record(position, last_record))
             self._is_batch_stored = True
 
@@ -149,7 +155,9 @@ class Partition:
 
     def _store_batch(self, records: list[Any], high_offset: int | None) -> None:
         """`high_offset` is None if `records` are already reserved."""
-        tables, causes = self._decoder.decode_values(self.schema, [record.value() or b"" for record in records])
+        skipped_counts: Counter[str] = Counter()
+        values = [record.value() or b"" for record in records]
+        tables, causes = self._decoder.decode_values(self.schema, values, skipped_counts)
         if causes and self._dead_letters is None:
             index, cause = min(causes.items())
             if index and high_offset is not None:
@@ -165,6 +173,7 @@ class Partition:
                 end_offset=end_offset,
                 lag_record_count=max(high_offset - end_offset, 0),
                 dead_letter_count=self.position.dead_letter_count + len(causes),
+                skipped_field_count=self.position.skipped_field_count + skipped_counts.total(),
             )
             self._change_position(describe_last_record(position, records[-1]))
         key = derive_batch_key(self._stream_name, self.position.start_offset)

@@ -3,7 +3,7 @@
 import codecs
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import starmap
 from typing import Any
 
@@ -28,7 +28,7 @@ from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 
-class _Members(list[tuple[str, Any]]):
+class Members(list[tuple[str, Any]]):
     """The members of a JSON object, duplicates included."""
 
 
@@ -38,7 +38,7 @@ class _Number(str):
     __slots__ = ()
 
 
-_DECODER = json.JSONDecoder(object_pairs_hook=_Members, parse_int=_Number, parse_float=_Number, parse_constant=_Number)
+_DECODER = json.JSONDecoder(object_pairs_hook=Members, parse_int=_Number, parse_float=_Number, parse_constant=_Number)
 _ARRAY_START_PATTERN = re.compile(rb"\s*\[")
 _SEPARATOR_PATTERN = re.compile(r"\s*+([\[,])\s*")
 MAX_ARRAY_BYTES = 128 << 20
@@ -46,12 +46,18 @@ _MAX_DEPTH = 100
 _TINY_NUMBER_PATTERN = r":\s*-?([\d.]+[eE]-0*[1-9]\d\d|0\.0{200})"  # Every number that a double rounds to zero.
 
 
-def read_ndjson(open_stream: StreamOpener, schema: TableSchema | None, notation: Notation) -> Iterator[NumberedRows]:
-    row_count = 0
+def read_ndjson(
+    open_stream: StreamOpener,
+    schema: TableSchema | None,
+    notation: Notation,
+    select_members: Callable[[Members], Members] | None = None,
+) -> Iterator[NumberedRows]:
+    """`select_members` replaces the members of each object."""
+    row_count, may_be_uniform = 0, not notation.excluded_names and select_members is None
     for block in _split_blocks(open_stream):
-        rows = _parse_uniform_block(block, schema) if schema is not None and not notation.excluded_names else None
+        rows = _parse_uniform_block(block, schema) if schema is not None and may_be_uniform else None
         if rows is None:
-            rows = _parse_lines(block, schema, notation, row_count)
+            rows = _parse_lines(block, schema, notation, row_count, select_members)
         yield rows, range(row_count + 1, row_count + rows.num_rows + 1)
         row_count += rows.num_rows
 
@@ -144,7 +150,13 @@ def _read_json(block: bytes, schema: TableSchema, numeric_type: pa.DataType) -> 
         return None
 
 
-def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, row_offset: int) -> pa.Table:
+def _parse_lines(
+    block: bytes,
+    schema: TableSchema | None,
+    notation: Notation,
+    row_offset: int,
+    select_members: Callable[[Members], Members] | None,
+) -> pa.Table:
     """Return every value as text, to be converted as CSV values are."""
     check_slow_step()
     lines = [line for line in block.splitlines() if line.strip()]
@@ -162,8 +174,10 @@ def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, r
             raise make_input_error(
                 f"{row_name} is not valid JSON ({error}); expected one object on each line, got {quote_value(line)}"
             ) from None
-        if not isinstance(members, _Members):
+        if not isinstance(members, Members):
             raise make_input_error(f"{row_name} is not a JSON object; expected one object on each line")
+        if select_members:
+            members = select_members(members)
         if keys != (keys := [key for key, _ in members]):
             try:
                 names = _match_keys(keys, schema, notation)
@@ -219,7 +233,7 @@ def _format_json(value: Any, depth: int = 0) -> str:
     """Return compact JSON text."""
     if depth > _MAX_DEPTH:
         raise make_input_error(f"a JSON value is nested more than {_MAX_DEPTH} levels deep")
-    if isinstance(value, _Members):
+    if isinstance(value, Members):
         return "{" + ",".join(f"{_format_json(key)}:{_format_json(item, depth + 1)}" for key, item in value) + "}"
     if isinstance(value, list):
         return "[" + ",".join(_format_json(item, depth + 1) for item in value) + "]"
