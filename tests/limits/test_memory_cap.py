@@ -99,7 +99,7 @@ STATEMENTS = {
     "aggregates": f"SELECT {join_items('SUM(c{index})', 256)}, COUNT(c0) FROM wide",
     "group keys": f"SELECT COUNT(*) FROM wide GROUP BY {join_items('c{index}', 17)}",
     "text patterns": COUNT_WHERE + join_items("note LIKE '%{index}%x'", 257, " OR "),
-    "preview rows": "SELECT * FROM events LIMIT 100001",
+    "preview rows": "SELECT count(*) FROM (SELECT * FROM events LIMIT 100001) preview",
 }
 
 

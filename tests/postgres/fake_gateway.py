@@ -68,6 +68,9 @@ class FakeGateway:
     async def list_tables(self, user):
         return [SHIPMENTS, TableSchema("Mixed Case", (Column("seen at", ColumnType.TIMESTAMP, True),), "2")]
 
+    async def list_views(self, user):
+        return []
+
     async def describe_statement(self, sql, time_zone, user, parameters):
         if parameters:
             plan_select(parse_uncached_statement(sql, parameters), SHIPMENTS, 0, time_zone)

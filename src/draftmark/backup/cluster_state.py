@@ -20,15 +20,16 @@ from draftmark.controller.retention import PURGE_HOLDS_PREFIX, PurgeHold
 from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
-from draftmark.coordinator.table_records import STREAMS_PREFIX
+from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX, STREAMS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.catalog import USERS_PREFIX, decode_users
+from draftmark.gateway.catalog import USERS_PREFIX, decode_users, decode_views
 from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.ingest.writer import BARRIER_KEY, MAX_BARRIER_DURATION_S
 from draftmark.node.backup_service import QuietPeriod
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And
+from draftmark.sql.views import ViewDefinition
 from draftmark.storage.commands import AddTombstone, decode_entry
 from draftmark.tasks import cancel_tasks
 
@@ -47,6 +48,7 @@ class ClusterState:
     users: list[UserRecord]
     streams: dict[str, dict[str, StreamPosition]]  # By table id and name.
     tick_jumps: tuple[TickJump, ...]  # Through `tick`.
+    sql_views: tuple[ViewDefinition, ...] = ()
 
     @property
     def tick(self) -> int:
@@ -137,6 +139,7 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     await context.topology.refresh()
     check_complete(context, manifest)
     schemas = select_tables(context.topology.tables, manifest, finished_ids)
+    sql_views = tuple(decode_views(await coordinator.read_prefix(SQL_VIEWS_PREFIX)))
     restoring_names = sorted(context.topology.tables.keys() - {schema.name for schema in schemas})
     for schema in schemas:
         if table := manifest.tables.get(schema.table_id):
@@ -147,7 +150,7 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
         _, table_id, name = key.split("/")
         streams.setdefault(table_id, {})[name] = decode_record(entry.value, StreamPosition)
     jumps = clip_jumps(await read_tick_jumps(context), view.tick)
-    return ClusterState(period, manifest, schemas, restoring_names, users, streams, jumps)
+    return ClusterState(period, manifest, schemas, restoring_names, users, streams, jumps, sql_views)
 
 
 def select_tables(tables: Mapping[str, TableSchema], manifest: Manifest, finished_ids: set[str]) -> list[TableSchema]:

@@ -106,7 +106,9 @@ class BackupWriter:
         self._drain_time_s = _MIN_DRAIN_TIME_S
         tables = await self._export_tables(state, _list_exports(names, previous), unfinished_batches)
         watermark, self.restoring_names = format_watermark(state.tick), state.restoring_names
-        index = BackupIndex(FORMAT_VERSION, watermark, tables, state.users, batch_files, state.tick_jumps)
+        index = BackupIndex(
+            FORMAT_VERSION, watermark, tables, state.users, batch_files, state.tick_jumps, state.sql_views
+        )
         if previous:
             await self._check_unfinished_restores(previous, index)
         return index

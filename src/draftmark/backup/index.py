@@ -11,11 +11,12 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
+from draftmark.sql.views import ViewDefinition
 from draftmark.storage.backup_location import BackupLocation, compute_checksum
 from draftmark.storage.commands import Routing
 from draftmark.ticks import parse_watermark
 
-# Format 2 lacks the settings of users. Format 1 also has no checksum of the index or in the names of files.
+# Format 2 lacks SQL views and the settings of users. Format 1 also has no checksum of the index or in file names.
 FORMAT_VERSION = 3
 
 _CHECKSUM_PREFIX = b'{"checksum": "'
@@ -59,6 +60,7 @@ class BackupIndex(msgspec.Struct, frozen=True):
     users: list[UserRecord]
     batch_files: list[str]
     tick_jumps: tuple[TickJump, ...] = ()
+    sql_views: tuple[ViewDefinition, ...] = ()
 
     @property
     def tick(self) -> int:

@@ -15,6 +15,7 @@ from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, 
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_ages import get_ingest_tick, group_by_age, subtract_jumps, translate_ingest_tick
 from draftmark.backup.row_loader import RowLoader
+from draftmark.backup.sql_views import translate_views
 from draftmark.backup.unfinished_batches import reopen_batches
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import encode_record, get_table_key
@@ -22,9 +23,11 @@ from draftmark.coordinator.table_records import STREAMS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.ddl import check_table_limit, check_user_limit
+from draftmark.gateway.sql_views import encode_view
 from draftmark.gateway.users import UserRecord
 from draftmark.replication.lost_keys import LostKeys, record_lost_keys
 from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
+from draftmark.sql.views import ViewDefinition
 from draftmark.storage.backup_location import BackupLocation
 
 _TIMEOUT_S = 30.0
@@ -32,7 +35,7 @@ _USERS_PER_TRANSACTION = 16  # A user's grants can take 50 KB.
 
 
 def open_backup(location: BackupLocation, table_names: Collection[str]) -> BackupIndex:
-    """Return the newest index. With `table_names`, it has only those tables, and no user."""
+    """Return the newest index. With `table_names`, it has only those tables and their views, and no user."""
     file_sizes = location.list_files()
     if (index_name := find_newest_index(file_sizes)) is None:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{location} holds no finished backup")
@@ -92,7 +95,9 @@ class BackupRestorer:
         tick = await retry_step(partial(read_issued_tick, self._context))
         for table, schema in copies:
             self._report_overdue_rows(table, schema, tick)
-        await self._restore_users({table.schema.table_id: schema.table_id for table, schema in copies})
+        table_ids = {table.schema.table_id: schema.table_id for table, schema in copies}
+        await self._restore_users(table_ids)
+        await self._restore_views(table_ids)
         for table, schema in pending:
             await retry_step(partial(reopen_batches, self._context, table, schema))
             await retry_step(partial(self._restore_streams, table, schema))
@@ -200,6 +205,12 @@ class BackupRestorer:
                 "they expire an eighth of it after the table gets its name, unless you raise it above their age"
             )
 
+    async def _restore_views(self, table_ids: Mapping[str, str]) -> None:
+        for view in translate_views(self._index.sql_views, table_ids):
+            await self._commit_change(partial(_plan_view, view))
+            if not self._catalog.relations.has_relation_id(view.view_id):
+                self.notices.append(f'view "{view.name}" is skipped: its name, or that of a view it reads, is in use')
+
     async def _restore_users(self, table_ids: Mapping[str, str]) -> None:
         """`table_ids` maps the id of each table in the backup to that of its copy."""
         users = []
@@ -244,7 +255,7 @@ def _get_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema:
 
 
 def _check_name_is_free(catalog: Catalog, table: TableBackup) -> None:
-    if table.schema.name in catalog.tables:
+    if table.schema.name in catalog.relations:
         message = f'table "{table.schema.name}" already exists; rename or drop it, or select other tables with --table'
         raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
 
@@ -284,6 +295,13 @@ def _plan_rename(table: TableBackup, tick: int, finished_tick: int, catalog: Cat
     _check_name_is_free(catalog, table)
     renamed = replace(schema, name=name, origin=schema.origin and replace(schema.origin, finished_tick=finished_tick))
     return {get_table_key(schema.name): None, get_table_key(name): encode_record(renamed)}
+
+
+def _plan_view(view: ViewDefinition, catalog: Catalog) -> Mapping[str, bytes | None]:
+    relations = catalog.relations
+    is_restored = relations.has_relation_id(view.view_id)
+    has_inputs = all(relations.has_relation_id(binding.relation_id) for binding in view.bindings)
+    return encode_view(view) if has_inputs and not is_restored and view.name not in relations else {}
 
 
 def _plan_users(users: list[UserRecord], catalog: Catalog) -> dict[str, bytes]:

@@ -34,7 +34,7 @@ from draftmark.coordinator.inventory import (
     NodeInventory,
 )
 from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, ShardRecord, decode_record, encode_record
-from draftmark.coordinator.table_records import STREAMS_PREFIX, get_retired_key
+from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX, STREAMS_PREFIX, get_retired_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.earlier_overrides import plan_earlier_overrides
 from draftmark.replication.quorum import has_write_quorum
@@ -183,6 +183,8 @@ def _describe_records(values: Mapping[str, bytes]) -> list[str]:
             lines.append(f"table {name} (id {schema.table_id}; {columns}), retention {retention}")
         elif key.startswith(records.USERS_PREFIX) and key != records.VERSION_FENCE_KEY:
             lines.append(f"user {key.removeprefix(records.USERS_PREFIX)}")
+        elif key.startswith(SQL_VIEWS_PREFIX):
+            lines.append(f"view {key.removeprefix(SQL_VIEWS_PREFIX)}")
         elif key == records.SETTINGS_KEY or key.startswith(STREAMS_PREFIX):
             lines.append(f"{key} {value.decode(errors='replace')}")
     return lines

@@ -1,6 +1,7 @@
 """The interface between client protocols and the gateway."""
 
 import sys
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
@@ -14,9 +15,12 @@ from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 from draftmark.sql.binding.parameters import Parameters
+from draftmark.sql.views import ViewDefinition
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
 DEFAULT_MAX_ERROR = 0.02
+
+_COLUMN_OVERHEAD_BYTES = 512
 
 AnswerStatus = Literal["complete", "stale", "partial"]
 UserSettings = tuple[tuple[str, str], ...]  # The sorted names and normalized values from ALTER ROLE ... SET.
@@ -39,6 +43,7 @@ class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_absolute_error: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     allow_partial: bool = True  # A PostgreSQL session has other defaults for these two.
     allow_wide: bool = True
+    idempotency_key: str | None = None  # Of an INSERT.
 
 
 @dataclass(frozen=True)
@@ -67,6 +72,30 @@ class QueryResult:
     @cached_property
     def size_bytes(self) -> int:
         return self.table.get_total_buffer_size() + sum(map(sys.getsizeof, self.group_ids or ()))
+
+
+@dataclass(frozen=True)
+class StreamedResult(QueryResult):
+    """`table` has only the first rows. Dropping `more_rows` ends the query."""
+
+    more_rows: AsyncIterator[pa.Table] = field(kw_only=True)
+
+
+@dataclass(frozen=True)
+class PreparedInsert:
+    """The validated rows of an INSERT, which have the type `schema.to_public().to_arrow()`."""
+
+    schema: TableSchema
+    rows: pa.Table
+    statement_digest: bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return self.rows.get_total_buffer_size() + _COLUMN_OVERHEAD_BYTES * self.rows.num_columns
+
+    @property
+    def command(self) -> str:
+        return f"INSERT 0 {self.rows.num_rows}"
 
 
 @dataclass(frozen=True)
@@ -103,6 +132,10 @@ class Gateway(Protocol):
         """Return the public definitions of the tables that `user` may see."""
         ...
 
+    async def list_views(self, user: User) -> list[ViewDefinition]:
+        """Return the views that `user` may read, as of the last `list_tables` or later."""
+        ...
+
     async def get_table(self, name: str, user: User, privilege: Privilege | None = None) -> TableSchema:
         """Return the table if `user` has `privilege` on it, or with None any privilege."""
         ...
@@ -114,6 +147,14 @@ class Gateway(Protocol):
         ...
 
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult: ...
+
+    async def prepare_insert(self, request: QueryRequest, user: User) -> PreparedInsert:
+        """Evaluate an INSERT without storing a row."""
+        ...
+
+    async def commit_inserts(self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User) -> None:
+        """Store the rows of one transaction, and return once queries see them."""
+        ...
 
     async def insert_rows(
         self,

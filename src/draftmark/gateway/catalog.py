@@ -1,4 +1,4 @@
-"""Each gateway's copy of the tables and users, kept consistent by a lease.
+"""Each gateway's copy of the tables, SQL views and users, kept consistent by a lease.
 
 Every change also writes VERSION_KEY. A gateway uses its copy for LEASE_S after it, or another process of its host,
 sent a majority read of that key that showed nothing newer. A change returns LEASE_S after a majority shows it, so by
@@ -22,6 +22,7 @@ from functools import partial
 from draftmark.coordinator import records
 from draftmark.coordinator.base import Coordinator, Entry, Snapshot
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
+from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.served_view import ServedView
@@ -29,6 +30,8 @@ from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, create_decoy_credentials
 from draftmark.query_budget import QueryBudget
 from draftmark.schema import TableSchema
+from draftmark.sql.expressions import build_unsupported_error
+from draftmark.sql.views import Relations, ViewDefinition
 
 USERS_PREFIX = records.USERS_PREFIX
 VERSION_KEY = records.CATALOG_VERSION_KEY
@@ -51,7 +54,7 @@ class Catalog:
         self._coordinator = coordinator
         self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
         self._revision = -1
-        self._snapshots = dict.fromkeys((TABLES_PREFIX, USERS_PREFIX), Snapshot())
+        self._snapshots = dict.fromkeys((TABLES_PREFIX, SQL_VIEWS_PREFIX, USERS_PREFIX), Snapshot())
         self._validated_at = -LEASE_S  # When the last successful renewal was sent, by time.monotonic().
         self._change_ids: set[bytes] = set()  # Those that the last majority read showed.
         self._lease_expiry_time = 0.0  # When every lease from before those changes has expired, by time.monotonic().
@@ -60,6 +63,7 @@ class Catalog:
         self._verifications: dict[tuple[bytes, UserRecord | None], asyncio.Task[bool]] = {}
         self._pending_origins: set[tuple[str, str]] = set()  # The user name and client host of each prioritized check.
         self.tables: dict[str, TableSchema] = {}
+        self.relations = Relations(self.tables, {})  # Replaced as a whole, like `tables`.
         self.tables_revision = 0  # Of the last change to one of `tables`.
         self.users: dict[str, UserRecord] = {}
 
@@ -98,6 +102,8 @@ class Catalog:
     async def get_table(self, name: str, timeout_s: float) -> TableSchema:
         if name not in self.tables or not self.has_lease():
             await self.refresh(timeout_s)
+        if name in self.relations.views:
+            raise build_unsupported_error(f'this request for view "{name}"', "it needs a table")
         if name not in self.tables:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
         return self.tables[name]
@@ -221,7 +227,7 @@ class Catalog:
             return
         snapshots = self._snapshots  # A lagging member must not take their records back.
         min_revision = max(revision, *(snapshot.revision for snapshot in snapshots.values()))
-        table_entries, user_entries = await asyncio.gather(
+        table_entries, view_entries, user_entries = await asyncio.gather(
             *(self._coordinator.read_recent_prefix(prefix, min_revision, snapshots[prefix]) for prefix in snapshots)
         )
         if revision <= self._revision:
@@ -230,13 +236,20 @@ class Catalog:
         users = [user for name, user in self.users.items() if USERS_PREFIX + name in user_entries]
         previous = self._snapshots[USERS_PREFIX]
         users += decode_users({key: entry for key, entry in user_entries.items() if previous.get(key) != entry})
-        self._revision, self._snapshots = revision, {TABLES_PREFIX: table_entries, USERS_PREFIX: user_entries}
+        views = decode_views(view_entries)
+        self._revision = revision
+        self._snapshots = {TABLES_PREFIX: table_entries, SQL_VIEWS_PREFIX: view_entries, USERS_PREFIX: user_entries}
         self.tables = {schema.name: schema for schema in tables}
+        self.relations = Relations(self.tables, {view.name: view for view in views})
         self.tables_revision = max((entry.revision for entry in table_entries.values()), default=0)
         self.users = {user.name: user for user in (*users, self._admin)}
         self._verified_tokens = {
             digest: user for digest, user in self._verified_tokens.items() if self.users.get(user.name) == user
         }
+
+
+def decode_views(entries: Mapping[str, Entry]) -> list[ViewDefinition]:
+    return [decode_record(entry.value, ViewDefinition) for entry in entries.values()]
 
 
 def decode_users(entries: Mapping[str, Entry]) -> list[UserRecord]:

@@ -11,10 +11,17 @@ from draftmark.access import Role
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import UserSettings
+from draftmark.gateway.api import User, UserSettings
 from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.request_settings import check_setting_name, normalize_setting
+from draftmark.gateway.sql_views import (
+    check_dependent_views,
+    check_name_is_free,
+    plan_dependent_drops,
+    plan_view_writes,
+)
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
+from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import (
     AddColumn,
     AlterTable,
@@ -23,9 +30,11 @@ from draftmark.sql.parsing.statements import (
     ChangeGrants,
     CreateTable,
     CreateUser,
+    CreateView,
     DropColumn,
     DropTable,
     DropUser,
+    DropView,
     RenameColumn,
     RenameTable,
     SetTableOptions,
@@ -34,6 +43,8 @@ from draftmark.sql.parsing.table_definitions import alter_table
 
 MAX_TABLE_COUNT = 1000
 MAX_USER_COUNT = 10_000
+
+_ANONYMOUS_USER = User("", "restricted", user_id=b"anonymous")
 
 # The command tag of each statement, and the role that it needs.
 _COMMANDS: dict[type, tuple[str, Role]] = {
@@ -44,6 +55,8 @@ _COMMANDS: dict[type, tuple[str, Role]] = {
     SetTableOptions: ("ALTER TABLE", "writer"),
     DropColumn: ("ALTER TABLE", "admin"),
     DropTable: ("DROP TABLE", "admin"),
+    CreateView: ("CREATE VIEW", "writer"),
+    DropView: ("DROP VIEW", "writer"),
     CreateUser: ("CREATE ROLE", "admin"),
     AlterUser: ("ALTER ROLE", "admin"),
     DropUser: ("DROP ROLE", "admin"),
@@ -54,14 +67,21 @@ def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
     """Return the command tag and the required role. Only an admin may discard data."""
     if isinstance(statement, ChangeGrants):
         return statement.command, "admin"
+    if isinstance(statement, RenameTable) and statement.requires_view:
+        return "ALTER VIEW", "writer"
     command, role = _COMMANDS[type(statement)]
     return command, "admin" if isinstance(statement, SetTableOptions) and "retention" in statement.options else role
 
 
-async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_s: float) -> None:
-    """Return once `statement` is in effect on every gateway, or raise once the reason for its refusal is."""
+async def change_catalog(
+    catalog: Catalog, statement: CatalogStatement, timeout_s: float, user: User = _ANONYMOUS_USER
+) -> None:
+    """Return once `statement` is in effect on every gateway, or raise once the reason for its refusal is.
+
+    The caller has checked the role of `user`. Here it only decides the ownership of views.
+    """
     try:
-        await _commit_statement(catalog, statement, time.monotonic() + timeout_s)
+        await _commit_statement(catalog, statement, user, time.monotonic() + timeout_s)
     except DraftmarkError as error:
         if not error.retryable:
             await catalog.wait_for_old_leases()
@@ -69,22 +89,30 @@ async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_
     await catalog.wait_for_old_leases()
 
 
-async def _commit_statement(catalog: Catalog, statement: CatalogStatement, deadline: float) -> None:
+async def _commit_statement(catalog: Catalog, statement: CatalogStatement, user: User, deadline: float) -> None:
     """Grants whose users' records exceed one transaction are committed in several, after all were validated."""
     try:
-        plan_writes, invalidates_copies = partial(_plan_writes, catalog, statement), type(statement) is not CreateTable
+        plan_writes = partial(_plan_writes, catalog, statement, user)
+        invalidates_copies = (
+            statement.may_replace if type(statement) is CreateView else type(statement) is not CreateTable
+        )
         await catalog.commit_change(plan_writes, deadline - time.monotonic(), invalidates_copies)
     except DraftmarkError as error:
         names = statement.user_names if isinstance(statement, ChangeGrants) else ()
         if error.code is not ErrorCode.LIMIT_EXCEEDED or len(names) < 2:
             raise
         for half in (names[::2], names[1::2]):
-            await _commit_statement(catalog, replace(statement, user_names=half), deadline)
+            await _commit_statement(catalog, replace(statement, user_names=half), user, deadline)
 
 
-def _plan_writes(catalog: Catalog, statement: CatalogStatement) -> Mapping[str, bytes | None]:
+def _plan_writes(catalog: Catalog, statement: CatalogStatement, user: User) -> Mapping[str, bytes | None]:
+    if isinstance(statement, CreateView | DropView) or (
+        isinstance(statement, RenameTable)
+        and (statement.requires_view or statement.table_name in catalog.relations.views)
+    ):
+        return plan_view_writes(catalog.relations, statement, user)
     if isinstance(statement, CreateTable | DropTable | AlterTable):
-        return _plan_table_writes(catalog, statement)
+        return _plan_table_writes(catalog, statement, user)
     if isinstance(statement, ChangeGrants):
         return _plan_grant_writes(catalog, statement)
     return _plan_user_writes(catalog, statement)
@@ -100,26 +128,31 @@ def check_user_limit(catalog: Catalog, new_count: int) -> None:
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_USER_COUNT} users")
 
 
-def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | AlterTable) -> dict[str, bytes | None]:
+def _plan_table_writes(
+    catalog: Catalog, statement: CreateTable | DropTable | AlterTable, user: User
+) -> dict[str, bytes | None]:
     name = statement.schema.name if isinstance(statement, CreateTable) else statement.table_name
     key, existing = get_table_key(name), catalog.tables.get(name)
     if isinstance(statement, CreateTable):
-        if existing is None:
-            check_table_limit(catalog, 1)
-            return {
-                key: encode_record(replace(statement.schema, table_id=uuid.uuid4().hex[:16], has_complete_keys=True))
-            }
-        if statement.if_not_exists:
+        if statement.if_not_exists and name in catalog.relations:
             return {}
-        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'table "{name}" already exists')
-    if isinstance(statement, DropTable) and (existing or statement.if_exists):
-        return plan_table_drop(existing) if existing else {}
+        check_name_is_free(catalog.relations, name)
+        check_table_limit(catalog, 1)
+        return {key: encode_record(replace(statement.schema, table_id=uuid.uuid4().hex[:16], has_complete_keys=True))}
+    if name in catalog.relations.views:
+        raise build_invalid_error(f'"{name}" is a view, not a table')
+    if isinstance(statement, DropTable) and existing:
+        return plan_table_drop(existing) | plan_dependent_drops(catalog.relations, name, statement.is_cascading, user)
+    if isinstance(statement, DropTable) and statement.if_exists:
+        return {}
     if existing is None:
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
     assert not isinstance(statement, DropTable)
-    if isinstance(statement, RenameTable) and statement.new_name in catalog.tables:
-        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'table "{statement.new_name}" already exists')
+    if isinstance(statement, RenameTable):
+        check_name_is_free(catalog.relations, statement.new_name)
     altered = alter_table(existing, statement)
+    if isinstance(statement, DropColumn):
+        check_dependent_views(catalog.relations, altered, statement.column_name)
     return {key: None, get_table_key(altered.name): encode_record(altered)}
 
 
@@ -159,6 +192,8 @@ def _change_settings(settings: UserSettings, name: str | None, value: str | None
 
 def _plan_grant_writes(catalog: Catalog, statement: ChangeGrants) -> dict[str, bytes]:
     for name in statement.table_names:
+        if name in catalog.relations.views:
+            raise build_invalid_error(f'"{name}" is a view; its readers need the grants of the tables that it reads')
         if name not in catalog.tables:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
     changed = {(catalog.tables[name].table_id, each) for name in statement.table_names for each in statement.privileges}

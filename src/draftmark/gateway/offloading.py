@@ -18,7 +18,7 @@ from prometheus_client import CollectorRegistry, Counter
 from draftmark.arrow_streams import encode_stream
 from draftmark.config import GatewayConfig
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import QueryRequest, QueryResult, User
+from draftmark.gateway.api import QueryRequest, QueryResult, StreamedResult, User
 from draftmark.gateway.process_load import FULL_BACKLOG_LOAD, OFFLOADED_QUERY_LOAD, QUERY_LOAD, ProcessLoad
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.connection import ErrorBody
@@ -45,7 +45,7 @@ class _Query(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _Outcome(msgspec.Struct, frozen=True, array_like=True):
-    """Has neither field if the result exceeds MAX_RESULT_BYTES."""
+    """Has neither field if the result is streamed or exceeds MAX_RESULT_BYTES."""
 
     encoded_result: memoryview | None = None
     error: ErrorBody | None = None
@@ -148,7 +148,7 @@ class QueryOffloader:
             return _Outcome(error=ErrorBody(error.code, error.message))
         finally:
             del self._accepted_tasks[query.query_id]
-        if measure_table(result.table) > MAX_RESULT_BYTES:
+        if isinstance(result, StreamedResult) or measure_table(result.table) > MAX_RESULT_BYTES:
             return _Outcome()
         if result.encoded_bodies is not None:
             result = dataclasses.replace(result, encoded_bodies=None)

@@ -57,21 +57,25 @@ async def run_array_work(function: Callable[[], ResultT], group_count: int) -> R
 
 
 async def run_select(plan: SelectPlan, source: RowSource, max_absolute_error: float = 0.0) -> SelectResult:
+    return await run_steps(partial(execute_select, plan, max_absolute_error=max_absolute_error), source)
+
+
+async def run_steps(execute: Callable[[RowSource], Coroutine[Any, Any, ResultT]], source: RowSource) -> ResultT:
     """Start on the event loop. After a large input or a slow step, start again in a thread, with the same inputs."""
     inputs: list[Any] = [None]
     with suppress(CpuLimitError), ByteScope():
-        execution = execute_select(plan, _YieldingSource(source), max_absolute_error)
+        execution = execute(_YieldingSource(source))
         while _count_rows(inputs[-1]) <= MAX_INLINE_GROUP_COUNT:
             with limit_cpu_time(MAX_INLINE_ARRAY_COST_S):
                 step = _advance_execution(execution, inputs[-1])
-            if isinstance(step, SelectResult):
+            if not isinstance(step, partial):
                 return step
             inputs.append(await step())
     with ByteScope():
-        execution = execute_select(plan, _YieldingSource(source), max_absolute_error)
+        execution = execute(_YieldingSource(source))
         while True:
             step = await _executor.run_function(partial(_advance_execution, execution, inputs.pop(0)))
-            if isinstance(step, SelectResult):
+            if not isinstance(step, partial):
                 return step
             if not inputs:
                 inputs.append(await step())
@@ -91,13 +95,17 @@ def _measure_input(value: GroupEstimates | pa.Table) -> int:
     )
 
 
-def _advance_execution(execution: Coroutine[Any, Any, SelectResult], value: object) -> _SourceCall | SelectResult:
+def _advance_execution(execution: Coroutine[Any, Any, Any], value: object) -> Any:
+    """Return the next call of the source, which is a `partial`, or the result."""
     if value is not None:
         charge_bytes(_measure_input(value), "the groups or rows")
     try:
         return execution.send(value)
     except StopIteration as stop:
-        result: SelectResult = stop.value
-    if result.table.get_total_buffer_size() * result.table.num_columns > MAX_SLICE_BYTES:
+        result = stop.value
+    if (
+        isinstance(result, SelectResult)
+        and result.table.get_total_buffer_size() * result.table.num_columns > MAX_SLICE_BYTES
+    ):
         charge_bytes(measure_table(result.table), "the result")
     return result

@@ -1,9 +1,10 @@
 """The Gateway that the HTTP and PostgreSQL servers call."""
 
 import asyncio
+import dataclasses
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -18,18 +19,21 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import ResultT
 from draftmark.gateway.admission import BacklogEntry, CapacityLimit, QueryAdmission
-from draftmark.gateway.api import QueryRequest, QueryResult, ScramCredentials, User
+from draftmark.gateway.api import PreparedInsert, QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog, describe_command
 from draftmark.gateway.deletion import RowDeleter
+from draftmark.gateway.exports import RowExporter
 from draftmark.gateway.health import HealthMonitor
+from draftmark.gateway.insertion import TableWriter, collect_insert
 from draftmark.gateway.long_statements import run_sql_work
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.offloading import QueryOffloader
 from draftmark.gateway.process_load import LoadTable, ProcessLoad
 from draftmark.gateway.queries import (
+    DEFAULT_EXACT_TIMEOUT_S,
     EXPLAIN_SCHEMA,
     NO_TABLE,
     PlannedQuery,
@@ -40,10 +44,12 @@ from draftmark.gateway.queries import (
 from draftmark.gateway.query_log import QUERIES_SCHEMA, QueryLog
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ScanPlanner
-from draftmark.gateway.scanner import ShardScanner
+from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
+from draftmark.gateway.select_driver import run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
-from draftmark.gateway.sources import Engines
+from draftmark.gateway.sources import Engines, ExactSource
+from draftmark.gateway.sql_views import ResolvedSelect, check_name_is_free, list_readable_views, resolve_select
 from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.gateway.stream_positions import StreamPositions
 from draftmark.gateway.users import (
@@ -63,7 +69,7 @@ from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.routing_history import has_unrecorded_files
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.ingest.writer import BatchWriter
-from draftmark.query_budget import QueryBudget
+from draftmark.query_budget import QueryBudget, set_deadline
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import Problem, describe_training
 from draftmark.schema import TableSchema
@@ -71,20 +77,26 @@ from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.parsing.statements import (
     CatalogStatement,
+    CreateTableAs,
     DeleteRows,
     Explain,
+    Insert,
     OptimizeTable,
     Select,
     SetTableOptions,
     Show,
     TruncateTable,
 )
+from draftmark.sql.planning.assignments import bind_insert, describe_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
+from draftmark.sql.planning.stages import is_export
+from draftmark.sql.views import ViewDefinition
 from draftmark.ticks import convert_to_microseconds, format_watermark
 
 DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
 
+_INSERT_TIMEOUT_S = 60.0
 _TRUNCATION_TIMEOUT_S = 25.0
 _CATALOG_TIMEOUT_S = 5.0
 _METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for their reports.
@@ -119,6 +131,8 @@ class GatewayService:
         self._load = load = ProcessLoad(load_table or LoadTable(), process_index, self._admission.is_full)
         self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, Auditor(context, planner, self.metrics))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
+        self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
+        self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
         self._offloader = QueryOffloader(context.gateway_config, load, self._execute_locally, self.metrics.registry)
 
@@ -127,6 +141,7 @@ class GatewayService:
         """Enter once a view and the catalog are loaded, and run the background tasks until exit."""
         async with AsyncExitStack() as stack:
             stack.callback(self._engines.scanner.close)
+            stack.callback(self._exporter.executor.close)
             stack.callback(self._engines.model_executor.close)
             stack.push_async_callback(self._view_cache.close)
             await self._view_cache.start()
@@ -169,36 +184,47 @@ class GatewayService:
         user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
         return [schema.to_public() for schema in self._catalog.tables.values() if can_see_table(user, schema.table_id)]
 
+    async def list_views(self, user: User) -> list[ViewDefinition]:
+        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
+        return list_readable_views(self._catalog.relations, user)
+
     async def get_table(self, name: str, user: User, privilege: Privilege | None = None) -> TableSchema:
-        return (await self._get_tables([name], user, privilege, _CATALOG_TIMEOUT_S))[0]
+        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
+        schema = self._catalog.tables.get(name)
+        require_privilege(user, privilege, name, schema.table_id if schema else "")
+        return schema or await self._catalog.get_table(name, _CATALOG_TIMEOUT_S)
 
     async def describe_statement(
         self, sql: str, time_zone: str, user: User, parameters: Parameters = None
     ) -> tuple[pa.Schema, tuple[int, ...]]:
-        async def get_plan(schemas: list[TableSchema], plan: SelectPlan) -> SelectPlan:
-            return plan
-
-        async def plan_query(select: Select, request: QueryRequest) -> SelectPlan:
-            return await self._choose_main_table(select, request, datetime.now(UTC), user, _CATALOG_TIMEOUT_S, get_plan)
-
         parse = partial(parse_uncached_statement, sql, parameters) if parameters else partial(parse_statement, sql)
         statement, request = await run_sql_work(parse, len(sql)), QueryRequest(sql, time_zone=time_zone)
         if isinstance(statement, Select):
-            plan = await plan_query(statement, request)
+            plan = await self._plan_query(statement, request, user)
             return plan.result_schema, tuple(plan.bound_indices)
-        if isinstance(statement, Explain):
-            await plan_query(statement.select, request)
+        if isinstance(statement, Explain | CreateTableAs):
+            await self._plan_query(statement.select, request, user)
+        if isinstance(statement, Insert):
+            schema = await self.get_table(statement.table_name, user, "INSERT")
+            await self._plan_query(bind_insert(statement, schema), request, user)
         if isinstance(statement, DeleteRows):
-            await plan_query(statement.count_query, replace(request, mode="exact"))
+            await self._plan_query(statement.count_query, replace(request, mode="exact"), user)
         if isinstance(statement, Show):
             return USERS_SCHEMA if statement.subject == "users" else QUERIES_SCHEMA, ()
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
 
+    async def _plan_query(self, select: Select, request: QueryRequest, user: User) -> SelectPlan:
+        async def get_plan(schemas: list[TableSchema], plan: SelectPlan) -> SelectPlan:
+            return plan
+
+        resolved = await self._resolve_select(select, user, _CATALOG_TIMEOUT_S)
+        return await self._choose_main_table(resolved, request, datetime.now(UTC), get_plan)
+
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
         return await self._offloader.execute_statement(request, user)
 
-    async def _execute_locally(self, request: QueryRequest, user: User) -> QueryResult:
-        arrival_time = time.monotonic()
+    @contextmanager
+    def _admit_statement(self, request: QueryRequest, user: User) -> Iterator[BacklogEntry]:
         with (
             self._count_errors(),
             QueryBudget(user.name),
@@ -206,9 +232,16 @@ class GatewayService:
             self._admission.admit_query(user.name, get_timeout_s(request, 0)) as backlog_entry,
         ):
             self._load.publish_load()
+            yield backlog_entry
+
+    async def _execute_locally(self, request: QueryRequest, user: User) -> QueryResult:
+        arrival_time = time.monotonic()
+        with self._admit_statement(request, user) as backlog_entry:
             statement = await run_sql_work(partial(parse_statement, request.sql), len(request.sql))
             if not isinstance(statement, Select | Explain):
                 backlog_entry.release()
+                if isinstance(statement, Insert | CreateTableAs):
+                    return await self._write_rows(statement, request, user, backlog_entry)
                 return await self._execute_command(statement, request, user)
             outcome: QueryResult | str = "canceled"
             try:
@@ -231,8 +264,12 @@ class GatewayService:
         is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
         timeout_s = get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0)
         timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
-        select = statement.select if isinstance(statement, Explain) else statement
-        now = request.now or datetime.now(UTC)
+        resolved = await self._resolve_select(
+            statement.select if isinstance(statement, Explain) else statement, user, timeout_s
+        )
+        select, now = resolved.select, request.now or datetime.now(UTC)
+        if resolved.view_digest:  # Results are cached by their SQL, in which no NUL can occur.
+            request = replace(request, sql=f"{request.sql}\0{resolved.view_digest}")
 
         async def run_query(schemas: list[TableSchema], plan: SelectPlan) -> QueryResult:
             schema, *others = schemas or [NO_TABLE]
@@ -241,15 +278,80 @@ class GatewayService:
             query = PlannedQuery(
                 request, schema, plan, plan_scan, arrival_time, backlog_entry, clock_value, tuple(others)
             )
-            run = self._query_runner.explain_query if isinstance(statement, Explain) else self._query_runner.run_query
+            run = self._exporter.export_rows if is_export(plan.stage) else self._query_runner.run_query
             try:
-                result = await run(query)
+                result = await (self._query_runner.explain_query if isinstance(statement, Explain) else run)(query)
             except DraftmarkError as error:
                 raise schema.translate_error(error) from None
             await self._catalog.confirm_tables(schemas, self._view_cache.latest_view, timeout_s)
             return result
 
-        return await self._choose_main_table(select, request, now, user, timeout_s, run_query)
+        return await self._choose_main_table(resolved, request, now, run_query)
+
+    async def prepare_insert(self, request: QueryRequest, user: User) -> PreparedInsert:
+        with self._admit_statement(request, user) as backlog_entry:
+            statement = await run_sql_work(partial(parse_statement, request.sql), len(request.sql))
+            assert isinstance(statement, Insert)
+            return await self._evaluate_insert(statement, request, user, backlog_entry)
+
+    async def commit_inserts(self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User) -> None:
+        deadline = time.monotonic() + get_timeout_s(request, _INSERT_TIMEOUT_S)
+        await self._wait_for_rows(await self._table_writer.store_inserts(inserts, None, user, deadline))
+
+    async def _wait_for_rows(self, tick: int) -> None:
+        with suppress(DraftmarkError):  # The rows are stored, so the statement must not fail.
+            await self._view_cache.acquire_view(tick, _CATALOG_TIMEOUT_S)
+
+    async def _run_exact_query(
+        self, select: Select, request: QueryRequest, user: User, backlog_entry: BacklogEntry
+    ) -> QueryResult:
+        """Run the query of a statement that stores its rows."""
+        request = replace(request, mode="exact", allow_partial=False, include_group_ids=False, group_ids=None)
+        if select.query.table_names:
+            return await self._answer_query(select, request, user, time.monotonic(), backlog_entry)
+        set_deadline(deadline := time.monotonic() + get_timeout_s(request, DEFAULT_EXACT_TIMEOUT_S))
+        plan, view = (
+            await _plan_select(select, request, request.now or datetime.now(UTC), []),
+            self._view_cache.latest_view,
+        )
+        source = ExactSource(self._engines, RowScope.from_view(view, NO_TABLE), ScanJob(deadline), {})
+        result = label_result((await run_select(plan, source)).table, request, view, "SELECT")
+        return dataclasses.replace(result, bound_indices=plan.bound_indices)
+
+    async def _evaluate_insert(
+        self, statement: Insert, request: QueryRequest, user: User, backlog_entry: BacklogEntry
+    ) -> PreparedInsert:
+        schema = await self.get_table(statement.table_name, user, "INSERT")
+        result = await self._run_exact_query(bind_insert(statement, schema), request, user, backlog_entry)
+        return await collect_insert(schema, result, request.sql, statement.is_values)
+
+    async def _write_rows(
+        self, statement: Insert | CreateTableAs, request: QueryRequest, user: User, backlog_entry: BacklogEntry
+    ) -> QueryResult:
+        timeout_s = get_timeout_s(request, _INSERT_TIMEOUT_S)
+        if isinstance(statement, Insert):
+            insert = await self._evaluate_insert(statement, request, user, backlog_entry)
+            command, deadline = insert.command, time.monotonic() + timeout_s
+            tick = await self._table_writer.store_inserts([insert], request.idempotency_key, user, deadline)
+        else:
+            await self._catalog.refresh(timeout_s)
+            user = await self._authorize_user(user, "writer", timeout_s)
+            command, tick = "CREATE TABLE AS", 0
+            if not (statement.if_not_exists and statement.table_name in self._catalog.relations):
+                check_name_is_free(self._catalog.relations, statement.table_name)
+                columns, result = (
+                    describe_outputs(await self._plan_query(statement.select, replace(request, mode="exact"), user)),
+                    None,
+                )
+                if statement.has_data:
+                    result = await self._run_exact_query(statement.select, request, user, backlog_entry)
+                row_count, tick = await self._table_writer.create_table(statement, columns, result, user, timeout_s)
+                command = f"SELECT {row_count}" if statement.has_data else command
+        await self._wait_for_rows(tick)
+        view = self._view_cache.latest_view
+        return dataclasses.replace(
+            label_result(pa.table({}), request, view, command), watermark=format_watermark(max(tick, view.tick))
+        )
 
     async def insert_rows(
         self,
@@ -379,29 +481,21 @@ class GatewayService:
         require_role(user, role)
         return user
 
-    async def _get_tables(
-        self, names: Iterable[str], user: User, privilege: Privilege | None, timeout_s: float
-    ) -> list[TableSchema]:
-        """Every request that the role restricted may make resolves its table names here."""
-        user = await self._authorize_user(user, "restricted", timeout_s)
-        schemas = []
-        for name in names:
-            schema = self._catalog.tables.get(name)
-            require_privilege(user, privilege, name, schema.table_id if schema else "")
-            schemas.append(schema or await self._catalog.get_table(name, timeout_s))
-        return schemas
+    async def _resolve_select(self, select: Select, user: User, timeout_s: float) -> ResolvedSelect:
+        user, names = await self._authorize_user(user, "restricted", timeout_s), select.query.table_names
+        if not all(map(self._catalog.relations.__contains__, names)):  # Creating one invalidates no copy.
+            await self._catalog.refresh(timeout_s)
+        return resolve_select(self._catalog.relations, select, user)
 
     async def _choose_main_table(
         self,
-        select: Select,
+        resolved: ResolvedSelect,
         request: QueryRequest,
         now: datetime,
-        user: User,
-        timeout_s: float,
         run: Callable[[list[TableSchema], SelectPlan], Awaitable[ResultT]],
     ) -> ResultT:
         """Call `run` with the query's tables, the largest first. If it refuses, try each other table as the first."""
-        schemas = await self._get_tables(select.query.table_names, user, "SELECT", timeout_s)
+        select, schemas, _ = resolved
         if len(schemas) <= 1:
             return await run(schemas, await _plan_select(select, request, now, schemas))
         schemas.sort(key=self._view_cache.latest_view.count_rows, reverse=True)
@@ -438,9 +532,9 @@ class GatewayService:
             if isinstance(statement, TruncateTable):
                 schema = await self._catalog.get_table(statement.table_name, timeout_s)
                 return await self._deleter.truncate_table(schema, request, deadline)
-            select = statement.count_query
-            names = dict.fromkeys([statement.table_name, *select.query.table_names])
-            schemas = [await self._catalog.get_table(name, timeout_s) for name in names]
+            await self._catalog.get_table(statement.table_name, timeout_s)
+            select, schemas, _ = await self._resolve_select(statement.count_query, user, timeout_s)
+            schemas.sort(key=lambda schema: schema.name != statement.table_name)
             plan = await _plan_select(select, replace(request, mode="exact"), request.now or datetime.now(UTC), schemas)
             return await self._deleter.delete_rows(schemas, plan, request, deadline)
         rows = pa.table({})
@@ -454,8 +548,7 @@ class GatewayService:
             await self._view_cache.optimize_table(schema, timeout_s)
         else:
             command, role = describe_command(statement)
-            await self._authorize_user(user, role, timeout_s)
-            await change_catalog(self._catalog, statement, timeout_s)
+            await change_catalog(self._catalog, statement, timeout_s, await self._authorize_user(user, role, timeout_s))
             if isinstance(statement, SetTableOptions):
                 with suppress(DraftmarkError):  # The statement is committed; this only lets the status show its effect.
                     await self._view_cache.acquire_current_view(_CATALOG_TIMEOUT_S)

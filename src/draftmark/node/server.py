@@ -20,6 +20,7 @@ from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.node.backup_service import open_backup_service
 from draftmark.node.coordinator_copy import open_copy_service, register_acceptance_service, store_node_records
 from draftmark.node.data_directory import DataDirectory
+from draftmark.node.export_service import register_export_service
 from draftmark.node.full_disk import wait_for_disk_space
 from draftmark.node.joining import join_cluster, verify_coordinator
 from draftmark.node.key_migration import migrate_keys, register_key_migration
@@ -84,6 +85,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
     ):
         register_write_service(context, host)
         register_scan_service(context, host)
+        register_export_service(context, host)
         register_key_migration(context, host)
         QueryLogStore().register_methods(context.rpc_server)
         context.silent_nodes.add_listener(distributor.suspects.add)

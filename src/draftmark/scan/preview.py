@@ -37,7 +37,7 @@ def create_preview_schema(schema: TableSchema, columns: tuple[str, ...]) -> pa.S
     )
 
 
-def _find_first_rows(preview: Preview, rows: pa.Table, is_match: np.ndarray) -> np.ndarray:
+def find_first_rows(preview: Preview, rows: pa.Table, is_match: np.ndarray) -> np.ndarray:
     indices, columns, sort_keys = np.flatnonzero(is_match), [], []
     for index, key in enumerate(preview.order):
         values = evaluate_rows(key.expression, rows, is_match)
@@ -53,14 +53,14 @@ def merge_previews(preview: Preview, tables: list[pa.Table]) -> pa.Table:
     rows = pa.concat_tables(tables)
     with ByteScope():
         charge_bytes(PREVIEW_COPY_COUNT * rows.nbytes, "the rows of the preview")
-        return rows.take(_find_first_rows(preview, rows, np.ones(rows.num_rows, dtype=np.bool_)))
+        return rows.take(find_first_rows(preview, rows, np.ones(rows.num_rows, dtype=np.bool_)))
 
 
 def collect_preview(schema: TableSchema, preview: Preview, chunks: Iterable[pa.Table]) -> pa.Table:
     preview_schema = create_preview_schema(schema, preview.columns)
     tables, remaining_count = [preview_schema.empty_table()], preview.limit
     for chunk in chunks:
-        indices = _find_first_rows(preview, chunk, match_rows(preview.predicate, chunk))[:remaining_count]
+        indices = find_first_rows(preview, chunk, match_rows(preview.predicate, chunk))[:remaining_count]
         rows = chunk.select(preview.columns).take(indices)
         size_bytes = PREVIEW_COPY_COUNT * measure_decoded_table(rows)
         charge_bytes(size_bytes, "the rows of the preview")

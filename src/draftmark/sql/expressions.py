@@ -15,6 +15,11 @@ from draftmark.sql.parsing.tokens import check_limit
 MAX_EXPRESSION_DEPTH = 100
 MAX_EXPRESSION_SIZE = 20_000
 
+_FUNCTION_NAMES = {
+    "bucket": "date_trunc", "field": "extract", "limit_digits": "numeric", "format_time": "to_char",
+    "format_number": "to_char",
+}  # fmt: skip
+
 
 class SqlType(StrEnum):
     BOOLEAN = "boolean"
@@ -201,5 +206,5 @@ def describe_expression(expression: Expression) -> str:
         return f"a cast to {expression.type} of {describe_expression(expression.arguments[0])}"
     if expression.name == "convert_zone":
         return f"a time zone conversion of {names}, as by AT TIME ZONE, a cast or adding days,"
-    name = {"bucket": "date_trunc", "field": "extract", "limit_digits": "numeric"}.get(expression.name, expression.name)
+    name = _FUNCTION_NAMES.get(expression.name, expression.name)
     return f"{name}() of {names}" if name.isidentifier() else f"operator {name} on {names}"

@@ -21,6 +21,7 @@ from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.keys import MAX_LOOKUP_KEY_COUNT, check_idempotency_key
 from draftmark.ingest.streams import PositionChange
 from draftmark.ingest.upload_queue import UploadQueue
+from draftmark.protocols.http.copy import create_copy_encoder, create_copy_headers, find_copy
 from draftmark.protocols.http.result_sender import ResultSender
 from draftmark.request_priority import PriorityRequest
 from draftmark.schema import TableSchema
@@ -59,7 +60,14 @@ class Handlers:
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
         with self._query_bytes.reserve(0, request[USER_KEY].name) as reservation, PriorityRequest():
             query = await _read_query(request, reservation)
+            if (idempotency_key := request.headers.get("Idempotency-Key")) is not None:
+                query = msgspec.structs.replace(query, idempotency_key=idempotency_key)
+            if copy := find_copy(query.sql):
+                query = msgspec.structs.replace(query, sql=copy.query.bind_parameters([]))
             result = await self._gateway.execute_statement(query, request[USER_KEY])
+        if copy:
+            encoder, headers = create_copy_encoder(copy, result, query.time_zone), create_copy_headers(copy, result)
+            return await self._result_sender.stream_result(request, result, request[USER_KEY].name, encoder, headers)
         return await self._result_sender.send_result(request, result, request[USER_KEY].name)
 
     async def insert_rows(self, request: web.Request) -> web.Response:

@@ -18,30 +18,68 @@ _ARROW_SLICE_BYTES = 2 << 20
 _MAX_COPIED_BYTES = 64 << 10
 
 
+class JsonEncoder:
+    """Encodes the rows of `result` that are passed to it, which a streamed result has in several tables."""
+
+    def __init__(self, result: QueryResult) -> None:
+        self._result = result
+        self._separator = b""
+
+    def encode_start(self) -> bytes:
+        return msgspec.json.encode({"columns": self._result.table.schema.names})[:-1] + b',"rows":['
+
+    def encode_table(self, table: pa.Table) -> Iterator[bytes | memoryview]:
+        for rows in slice_table(table, _JSON_SLICE_BYTES):
+            separator, self._separator = self._separator, b","
+            yield b"".join([separator, *encode_rows(rows)])
+
+    def encode_end(self) -> bytes:
+        return b"]," + msgspec.json.encode(_collect_answer_fields(self._result))[1:]
+
+
+class ArrowEncoder:
+    """As JsonEncoder."""
+
+    def __init__(self, result: QueryResult) -> None:
+        self._sink = io.BytesIO()
+        schema = result.table.schema.with_metadata(_encode_metadata(result))
+        self._writer = pa.ipc.new_stream(self._sink, schema, options=WRITE_OPTIONS)
+
+    def encode_start(self) -> bytes:
+        return b""  # The writer sends the schema with the first rows.
+
+    def encode_table(self, table: pa.Table) -> Iterator[bytes | memoryview]:
+        for rows in slice_table(table, _ARROW_SLICE_BYTES):
+            self._writer.write_table(rows)
+            yield self._sink.getvalue()
+            self._sink.seek(0)
+            self._sink.truncate()
+
+    def encode_end(self) -> bytes:
+        self._writer.close()
+        return self._sink.getvalue()
+
+
 def encode_json(result: QueryResult) -> Iterator[bytes | memoryview]:
-    yield msgspec.json.encode({"columns": result.table.schema.names})[:-1] + b',"rows":['
-    for index, rows in enumerate(slice_table(result.table, _JSON_SLICE_BYTES)):
-        yield b"".join([b"," if index else b"", *encode_rows(rows)])
-    yield b"]," + msgspec.json.encode(_collect_answer_fields(result))[1:]
+    encoder = JsonEncoder(result)
+    yield encoder.encode_start()
+    yield from encoder.encode_table(result.table)
+    yield encoder.encode_end()
 
 
 def encode_arrow(result: QueryResult) -> Iterator[bytes | memoryview]:
-    metadata = {
-        name: value if isinstance(value, str) else msgspec.json.encode(value)
-        for name, value in _collect_answer_fields(result).items()
-    }
-    table = result.table.replace_schema_metadata(metadata)
-    if (size_bytes := measure_table(table)) <= _ARROW_SLICE_BYTES:
+    if (size_bytes := measure_table(result.table)) <= _ARROW_SLICE_BYTES:
+        table = result.table.replace_schema_metadata(_encode_metadata(result))
         yield encode_stream_bytes(table) if size_bytes > _MAX_COPIED_BYTES else encode_stream(table).to_pybytes()
         return
-    sink = io.BytesIO()
-    with pa.ipc.new_stream(sink, table.schema, options=WRITE_OPTIONS) as writer:
-        for rows in slice_table(table, _ARROW_SLICE_BYTES):
-            writer.write_table(rows)
-            yield sink.getvalue()
-            sink.seek(0)
-            sink.truncate()
-    yield sink.getvalue()
+    encoder = ArrowEncoder(result)
+    yield from encoder.encode_table(result.table)
+    yield encoder.encode_end()
+
+
+def _encode_metadata(result: QueryResult) -> dict[str, str | bytes]:
+    fields = _collect_answer_fields(result).items()
+    return {name: value if isinstance(value, str) else msgspec.json.encode(value) for name, value in fields}
 
 
 def _collect_answer_fields(result: QueryResult) -> dict[str, Any]:

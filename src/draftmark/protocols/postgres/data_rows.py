@@ -61,12 +61,12 @@ class RowEncoder:
         if table.num_rows < _MIN_VECTORIZED_ROW_COUNT:
             return self.encode_rows(zip(*(column.to_pylist() for column in table.columns), strict=True))
         columns = [
-            self._encode_column(column, oid, True) if is_binary else column
+            self.encode_column(column, oid, True) if is_binary else column
             for column, (oid, is_binary) in zip(
                 table.combine_chunks().to_batches()[0].columns, self._encodings, strict=True
             )
         ]
-        cells = convert_columns(columns, lambda index, values: self._encode_column(values, *self._encodings[index]))
+        cells = convert_columns(columns, lambda index, values: self.encode_column(values, *self._encodings[index]))
         output = cells.allocate_output(4, _HEADER_BYTES + len(self._suffix))
         header = int.from_bytes(self.message_type + bytes(4) + self._column_count, "little")
         suffix_words = pad_to_words(bytearray(self._suffix))
@@ -80,11 +80,11 @@ class RowEncoder:
         pairs = zip(values, encodings, strict=True)
         return b"".join([encode_field(value, oid, is_binary, self._time_zone) for value, (oid, is_binary) in pairs])
 
-    def _encode_column(self, values: pa.Array, oid: int, is_binary: bool) -> pa.Array:
+    def encode_column(self, values: pa.Array, oid: int, is_binary: bool) -> pa.Array:
         if values.type == pa.string() or (is_binary and values.type == pa.binary()):
             return values
         if is_binary and oid in NUMBER_FORMATS:
-            encoded = _wrap_as_binary(values.fill_null(0).to_numpy().astype(NUMBER_FORMATS[oid]))
+            encoded = wrap_as_binary(values.fill_null(0).to_numpy().astype(NUMBER_FORMATS[oid]))
             return pc.if_else(values.is_valid(), encoded, None) if values.null_count else encoded
         if not is_binary and pa.types.is_integer(values.type):
             return values.cast(pa.string())
@@ -97,7 +97,7 @@ class RowEncoder:
         )
 
 
-def _wrap_as_binary(values: np.ndarray) -> pa.Array:
+def wrap_as_binary(values: np.ndarray) -> pa.Array:
     offsets = np.arange(0, values.nbytes + 1, values.itemsize, dtype=np.int32)
     buffers = [None, pa.py_buffer(offsets), pa.py_buffer(values.view(np.uint8))]
     return pa.Array.from_buffers(pa.binary(), len(values), buffers)

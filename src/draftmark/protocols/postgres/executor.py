@@ -12,11 +12,11 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError
 from draftmark.fair_share import ResultT
-from draftmark.gateway.api import Gateway
+from draftmark.gateway.api import Gateway, PreparedInsert
 from draftmark.gateway.long_statements import run_sql_work
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
-from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_tables
+from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_relations
 from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, reads_only_catalog
 from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.data_rows import describe_field
@@ -28,8 +28,11 @@ from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
 from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
 from draftmark.query_budget import QueryBudget
 from draftmark.request_priority import PriorityRequest
+from draftmark.schema import TableSchema
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.parsing.statements import Statement as ParsedStatement
+from draftmark.sql.parsing.statements import list_read_names
+from draftmark.sql.views import Relations
 from draftmark.table_sizes import measure_table
 
 QUERY_KEYWORDS = ("select", "with", "values")
@@ -88,6 +91,27 @@ class Executor:
             return self._hold_result(convert_answer(answer, self._settings.has_answer_columns))
         return Result(answer.command, [describe_field(field) for field in answer.table.schema], answer.table)
 
+    async def prepare_insert(self, statement: Statement, literals: Sequence[str]) -> PreparedInsert:
+        self._settings.has_query = True
+        request = msgspec.structs.replace(self._settings.request, sql=statement.bind_parameters(literals))
+        with self._connection.watch_disconnect(self._backend.cancel_statement):
+            return await self._gateway.prepare_insert(request, self._backend.user)
+
+    async def commit_inserts(self, inserts: Sequence[PreparedInsert]) -> None:
+        await self._gateway.commit_inserts(inserts, self._settings.request, self._backend.user)
+
+    async def list_table_ids(self, statement: Statement, literals: Sequence[str]) -> set[str]:
+        """Return the ids of the tables whose rows `statement` reads or deletes."""
+        if not (names := list_read_names(await self.parse_statement(statement, literals))):
+            return set()
+        tables, views = (
+            await self._gateway.list_tables(user := self._backend.user),
+            await self._gateway.list_views(user),
+        )
+        relations = Relations({each.name: each for each in tables}, {each.name: each for each in views})
+        inputs = relations.list_inputs(name for name in names if name in relations)
+        return {each.table_id for each in inputs if isinstance(each, TableSchema)}
+
     async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
         """Return the parameter types and the result columns."""
         try:
@@ -140,8 +164,9 @@ class Executor:
         is_activity_needed = "pg_stat_activity" in sql.lower() or "_backend" in sql.lower()
         backends = self._registry.list_backends(backend.user) if is_activity_needed else []
         grants = backend.user.grants if backend.user.role == "restricted" else None
+        tables = await self._gateway.list_tables(backend.user)
         variables = {
-            "relations": describe_tables(await self._gateway.list_tables(backend.user), grants),
+            "relations": describe_relations(tables, await self._gateway.list_views(backend.user), grants),
             "settings": [{"name": name, "setting": value} for name, value in self._settings.values.items()],
             "session": {
                 "pid": backend.process_id,

@@ -1,17 +1,17 @@
 """Statement results, and how an answer's intervals, watermark and status reach a PostgreSQL client."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from draftmark.gateway.api import QueryResult
+from draftmark.gateway.api import QueryResult, StreamedResult
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.data_rows import describe_field
-from draftmark.protocols.postgres.errors import SqlState
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.execution.precision import convert_to_floats
 from draftmark.sql.planning.plan import find_may_be_empty_index
@@ -29,6 +29,17 @@ class Result:
     rows: pa.Table | Sequence[Sequence[Any]] = ()
     constants: Sequence[Any] = ()
     notices: list[bytes] = field(default_factory=list)
+    more_rows: AsyncIterator[pa.Table] | None = None  # Of a streamed result.
+    is_interrupted: bool = False
+
+    async def load_more_rows(self) -> bool:
+        """Replace `rows` with the next ones. Return False, and free the rows, if there are none."""
+        if self.is_interrupted:
+            raise PostgresError(SqlState.NOT_IN_PREREQUISITE_STATE, "the portal cannot be run after its error")
+        self.is_interrupted = True
+        rows = None if self.more_rows is None else await anext(self.more_rows, None)
+        self.rows, self.is_interrupted = () if rows is None else rows, False
+        return rows is not None
 
 
 def describe_answer(schema: pa.Schema, bound_indices: Sequence[int], has_answer_columns: bool) -> list[ResultColumn]:
@@ -48,18 +59,18 @@ def _list_output_indices(schema: pa.Schema, bound_indices: Sequence[int]) -> lis
 
 
 def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
-    table = answer.table
+    table, more_rows = answer.table, answer.more_rows if isinstance(answer, StreamedResult) else None
     if has_answer_columns:
         columns = describe_answer(table.schema, (), True)
         constants = (answer.confidence, answer.watermark, answer.status, answer.max_error_met)
-        result = Result("SELECT", columns, table, constants)
+        result = Result("SELECT", columns, table, constants, more_rows=more_rows)
         # Without a row, the columns cannot state the watermark or the status.
         if table.num_rows == 0 or answer.status != "complete" or answer.retained_since:
             result.notices.append(_encode_notice(answer))
         return result
     values = table.select(_list_output_indices(table.schema, answer.bound_indices))
     notice = _encode_notice(answer, _describe_intervals(answer))
-    return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice])
+    return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice], more_rows=more_rows)
 
 
 def _get_cells(table: pa.Table, low_index: int) -> list[pa.Array]:

@@ -5,7 +5,7 @@ import logging
 import sys
 import weakref
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -21,7 +21,7 @@ from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
 from draftmark.protocols.postgres.connection import Connection, SkippedFrameError
-from draftmark.protocols.postgres.copy import Copy, encode_copy, parse_copy
+from draftmark.protocols.postgres.copy import Copy, CopyEncoder, parse_copy
 from draftmark.protocols.postgres.data_rows import RowEncoder
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.executor import QUERY_KEYWORDS, Executor
@@ -39,7 +39,9 @@ from draftmark.table_sizes import count_slice_rows
 MAX_PREPARED_STATEMENT_COUNT = 2_000
 MAX_PREPARED_BYTES = 16 << 20
 MAX_PORTAL_COUNT = 16
-SESSION_LIMIT = CapacityLimit(512 << 20, "bytes of prepared statements and parameters")  # Of this process.
+SESSION_LIMIT = CapacityLimit(
+    512 << 20, "bytes of prepared statements and parameters, and of uncommitted rows"
+)  # Of this process.
 
 _CHUNK_CELL_COUNT = 32_768  # A few milliseconds of encoding, after which other sessions get a turn.
 _DDL_KEYWORDS = ("create", "drop", "alter", "delete", "truncate", "grant", "revoke")
@@ -78,6 +80,11 @@ def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Seq
         start += row_count
 
 
+def _has_select(statement: Statement) -> bool:
+    """False spares a long VALUES list a second parse."""
+    return any("select" in fragment.lower() for fragment in statement.fragments)
+
+
 class Session:
     def __init__(self, connection: Connection, executor: Executor, backend: Backend, settings: Settings) -> None:
         self._connection = connection
@@ -92,7 +99,7 @@ class Session:
 
     async def run(self) -> None:
         self._connection.write(messages.encode_backend_key(self._backend.process_id, self._backend.secret_key))
-        self._send_ready()
+        await self._send_ready()
         is_skipping = False  # After an error, the extended protocol discards messages up to the next Sync.
         while True:
             message_type, body = await self._peek_frame(0)
@@ -101,14 +108,14 @@ class Session:
                 return
             if message_type == frontend.SYNC:
                 is_skipping = False
-                self._send_ready()
+                await self._send_ready()
             elif message_type == frontend.FLUSH:
                 await self._connection.flush()
             elif message_type not in frontend.REQUEST_TYPES:
                 raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}")
             elif message_type == frontend.QUERY and not is_skipping:
                 await self._try_request(message_type, body)
-                self._send_ready()
+                await self._send_ready()
             elif not is_skipping:
                 is_skipping = not await self._try_request(message_type, body)
 
@@ -132,10 +139,11 @@ class Session:
 
     async def _try_request(self, message_type: bytes, body: bytes | SkippedFrameError) -> bool:
         """Handle one message, and return whether it succeeded."""
+        return await self._report_errors(self._handle_request(message_type, body))
+
+    async def _report_errors(self, work: Awaitable[None]) -> bool:
         try:
-            if isinstance(body, SkippedFrameError):
-                raise body
-            await self._handle_request(frontend.decode_request(message_type, body))
+            await work
             return True
         except PostgresError as error:
             failure = error
@@ -150,7 +158,10 @@ class Session:
         self._connection.write(messages.encode_report("ERROR", failure.state, failure.message))
         return False
 
-    async def _handle_request(self, request: frontend.Request) -> None:
+    async def _handle_request(self, message_type: bytes, body: bytes | SkippedFrameError) -> None:
+        if isinstance(body, SkippedFrameError):
+            raise body
+        request = frontend.decode_request(message_type, body)
         if self._pending_statements.is_full():
             async with self._backend.run_cancelable(self._settings.statement_timeout_s):
                 await self._pending_statements.analyze_statements(kept_count=MAX_PENDING_COUNT - 1)
@@ -187,8 +198,19 @@ class Session:
             )
             await self._execute_portal(portal, max_row_count=0, is_simple=True)
 
-    def _send_ready(self) -> None:
+    async def _store_inserts(self) -> None:
+        """As in PostgreSQL, a failure ends the transaction block too."""
+        self._transaction.is_in_block = False
+        await self._executor.commit_inserts(self._transaction.inserts)
+
+    async def _store_implicit_inserts(self) -> None:
+        async with self._backend.run_cancelable(self._settings.statement_timeout_s):
+            await self._store_inserts()
+
+    async def _send_ready(self) -> None:
         if not self._transaction.is_in_block:
+            if self._transaction.inserts:
+                await self._report_errors(self._store_implicit_inserts())
             self._end_transaction()
             self._pending_statements.clear()
         for name, value in self._settings.take_changes().items():
@@ -336,30 +358,57 @@ class Session:
         encoder = RowEncoder(
             result.columns, formats, result.constants, load_time_zone(self._settings.request.time_zone)
         )
-        first = portal.row_offset
-        end = min(len(result.rows), first + max_row_count) if max_row_count > 0 else len(result.rows)
-        for rows in _split_rows(result, first, end):
-            portal.row_offset += len(rows)
-            self._connection.write(encoder.encode_chunk(rows))
-            await self._connection.apply_backpressure()
-        if end < len(result.rows):
-            self._connection.write(messages.PORTAL_SUSPENDED)
-            return
-        result.rows, portal.row_offset = (), 0
-        tag = f"SELECT {end - first}" if result.tag == "SELECT" else result.tag
+        row_count, has_rows = 0, True
+        while has_rows:
+            end = len(result.rows)
+            end = min(end, portal.row_offset + max_row_count - row_count) if max_row_count > 0 else end
+            for rows in _split_rows(result, portal.row_offset, end):
+                portal.row_offset += len(rows)
+                row_count += len(rows)
+                self._connection.write(encoder.encode_chunk(rows))
+                await self._connection.apply_backpressure()
+            if end < len(result.rows):
+                self._connection.write(messages.PORTAL_SUSPENDED)
+                return
+            has_rows, portal.row_offset = await result.load_more_rows(), 0
+        tag = f"SELECT {row_count}" if result.tag == "SELECT" else result.tag
         self._connection.write(messages.encode_command_complete(tag))
 
     async def _run_copy(self, copy: Copy) -> None:
-        result = await self._executor.execute_statement(copy.query, [], [])
-        chunks, time_zone = _split_rows(result, 0, len(result.rows)), load_time_zone(self._settings.request.time_zone)
-        for part in encode_copy(copy, result, chunks, time_zone):
-            self._connection.write(part)
-            await self._connection.apply_backpressure()
+        await self._check_reads(copy.query, [])
+        result, has_rows = await self._executor.execute_statement(copy.query, [], []), True
+        encoder = CopyEncoder(copy, result, load_time_zone(self._settings.request.time_zone))
+        self._connection.write(encoder.encode_start())
+        while has_rows:
+            for rows in _split_rows(result, 0, len(result.rows)):
+                self._connection.write(encoder.encode_chunk(rows))
+                await self._connection.apply_backpressure()
+            has_rows = await result.load_more_rows()
+        self._connection.write(encoder.encode_end())
+
+    async def _check_reads(self, statement: Statement, literals: list[str]) -> None:
+        """Refuse a statement that would miss the rows which the transaction has yet to store."""
+        if self._transaction.inserts and (statement.keyword != "insert" or _has_select(statement)):
+            self._transaction.check_reads(await self._executor.list_table_ids(statement, literals))
+
+    async def _run_insert(self, statement: Statement, literals: list[str]) -> Result:
+        self._transaction.check_change("INSERT", is_irreversible=False, is_last=False)
+        insert = await self._executor.prepare_insert(statement, literals)
+        weakref.finalize(insert, SESSION_LIMIT.reserve(insert.size_bytes, self._backend.user.name).release)
+        self._transaction.add_insert(insert)
+        return Result(insert.command)
 
     async def _run_statement(self, statement: Statement, portal: _Portal) -> Result:
         keyword = statement.keyword
         if commands.is_session_command(statement):
-            return self._run_command(statement.bind_parameters(portal.literals), portal.is_in_implicit_block)
+            sql = statement.bind_parameters(portal.literals)
+            if keyword in ("commit", "end") and self._transaction.inserts and not self._transaction.is_failed:
+                commands.parse_command(sql)  # Raises its syntax error.
+                await self._store_inserts()
+            return self._run_command(sql, portal.is_in_implicit_block)
+        await self._check_reads(statement, portal.literals)
+        if keyword == "insert":
+            return await self._run_insert(statement, portal.literals)
         if keyword in _DDL_KEYWORDS:
             await self._check_change(statement, portal)
         result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)

@@ -22,6 +22,8 @@ from draftmark.protocols.postgres.frontend import (
 )
 
 _MECHANISM = "SCRAM-SHA-256"
+# A test of dbt passes or fails by one count, and dbt refuses a result with other columns than its own.
+_APPLICATION_DEFAULTS = {"dbt": {"draftmark.mode": "exact", "draftmark.answer_columns": "off"}}
 _OPTION = re.compile(r"\s*(?:-c\s*|--)([\w.-]+)=((?:[^\s\\]|\\.)*+)\s*")
 
 
@@ -87,7 +89,7 @@ async def _read_password_message(connection: Connection) -> bytes:
 
 def collect_settings(startup: Startup, user: User) -> dict[str, str]:
     """Return the initial settings: the user's, then those of `options`, then the other startup parameters."""
-    settings = dict(user.settings)
+    settings = _APPLICATION_DEFAULTS.get(startup.parameters.get("application_name", ""), {}) | dict(user.settings)
     options, offset = startup.parameters.get("options", "").strip(), 0
     while match := _OPTION.match(options, offset):
         settings[match[1].replace("-", "_")] = re.sub(r"\\(.)", r"\1", match[2])

@@ -1,5 +1,7 @@
-"""Transaction blocks and savepoints. Only settings are transactional."""
+"""Transaction blocks and savepoints. Only settings and INSERT are transactional."""
 
+from draftmark.gateway.api import PreparedInsert
+from draftmark.gateway.insertion import MAX_INSERT_BYTES
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.commands import ControlSavepoint
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
@@ -20,8 +22,23 @@ class Transaction:
         self.is_in_block = self.is_failed = self.has_ddl = False
         self._settings.end_transaction()
         self._initial_snapshot = self._settings.take_snapshot()
-        self._savepoints: list[tuple[str, SettingsSnapshot]] = []
+        self._savepoints: list[tuple[str, SettingsSnapshot, int]] = []  # The last is the length of `inserts`.
+        self.inserts: list[PreparedInsert] = []  # The session stores their rows just before it calls `commit`.
+        self._insert_bytes = 0
         self._has_dropped_savepoint = False
+
+    def add_insert(self, insert: PreparedInsert) -> None:
+        if self.inserts and self._insert_bytes + insert.size_bytes > MAX_INSERT_BYTES:
+            message = f"the inserted rows of one transaction exceed {MAX_INSERT_BYTES >> 20} MiB; COMMIT more often"
+            raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, message)
+        self.inserts.append(insert)
+        self._insert_bytes += insert.size_bytes
+
+    def check_reads(self, table_ids: set[str]) -> None:
+        for insert in self.inserts if table_ids else ():
+            if insert.schema.table_id in table_ids:
+                message = f'this transaction\'s rows of table "{insert.schema.name}" are stored only at its end'
+                raise PostgresError(SqlState.ACTIVE_TRANSACTION, f"{message}, so this statement must follow its COMMIT")
 
     def record_error(self) -> None:
         self.is_failed = self.is_in_block
@@ -45,11 +62,13 @@ class Transaction:
                 "statement of the same message or pipeline; send it alone, with autocommit",
             )
 
-    def roll_back(self, snapshot: SettingsSnapshot | None = None) -> list[bytes]:
+    def roll_back(self, snapshot: SettingsSnapshot | None = None, insert_count: int = 0) -> list[bytes]:
         """Restore the settings of `snapshot` or of the transaction's start. Return the notices for the client."""
         self._settings.restore_snapshot(snapshot or self._initial_snapshot)
         self.is_failed = False
-        message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER, GRANT or REVOKE"
+        self._insert_bytes -= sum(insert.size_bytes for insert in self.inserts[insert_count:])
+        del self.inserts[insert_count:]
+        message = "ROLLBACK does not undo CREATE, ALTER, DROP VIEW, GRANT or REVOKE"
         return [encode_report("WARNING", SqlState.WARNING, message)] if self.has_ddl else []
 
     def control_savepoint(self, command: ControlSavepoint) -> list[bytes]:
@@ -57,12 +76,12 @@ class Transaction:
         if not self.is_in_block:
             raise PostgresError(SqlState.NO_ACTIVE_TRANSACTION, "savepoints can only be used in transaction blocks")
         if command.tag == "SAVEPOINT":
-            self._savepoints.append((command.name, self._settings.take_snapshot()))
+            self._savepoints.append((command.name, self._settings.take_snapshot(), len(self.inserts)))
             self._has_dropped_savepoint |= len(self._savepoints) > MAX_SAVEPOINT_COUNT
             del self._savepoints[:-MAX_SAVEPOINT_COUNT]
             self._settings.has_savepoint = True
             return []
-        indices = [index for index, (name, _) in enumerate(self._savepoints) if name == command.name]
+        indices = [index for index, (name, *_) in enumerate(self._savepoints) if name == command.name]
         if not indices:
             message = f'savepoint "{command.name}" does not exist among the last {MAX_SAVEPOINT_COUNT}'
             raise PostgresError(SqlState.UNDEFINED_OBJECT, message)
@@ -71,4 +90,4 @@ class Transaction:
             self._settings.has_savepoint = bool(self._savepoints) or self._has_dropped_savepoint
             return []
         del self._savepoints[indices[-1] + 1 :]
-        return self.roll_back(self._savepoints[-1][1])
+        return self.roll_back(*self._savepoints[-1][1:])

@@ -12,9 +12,9 @@ from draftmark.sql.binding.operators import (
     build_cast,
     build_comparison,
     require_constant,
-    require_type,
 )
 from draftmark.sql.binding.parameters import UntypedParameter
+from draftmark.sql.binding.text_functions import TEXT_FUNCTIONS
 from draftmark.sql.evaluation.kernels import COMPARISONS
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
@@ -125,10 +125,6 @@ def _build_width_bucket(
     return build_case(branches, build_cast(index, SqlType.INTEGER))
 
 
-def _build_text_function(name: str, time_zone: str, operand: Expression) -> Expression:
-    return build_call(name, (require_type(operand, SqlType.TEXT, f"{name}()"),), SqlType.TEXT)
-
-
 def _build_concatenation(time_zone: str, left: Expression, right: Expression) -> Expression:
     operands = build_cast(left, SqlType.TEXT), build_cast(right, SqlType.TEXT)
     result = build_call("||", operands, SqlType.TEXT)
@@ -167,6 +163,10 @@ def _build_comparison(name: str, time_zone: str, left: Expression, right: Expres
     return build_comparison(name, left, right, time_zone)
 
 
+def _refuse_series(time_zone: str, *arguments: Expression) -> Expression:
+    raise build_unsupported_error("generate_series() here", "put it in FROM, or select it without FROM")
+
+
 _OPERATORS: dict[str, _Builder] = {
     **{name: partial(_build_comparison, name) for name in COMPARISONS},
     **{name: partial(_build_arithmetic, name) for name in "+-*/%"},
@@ -194,7 +194,7 @@ _OPERATORS: dict[str, _Builder] = {
 }
 _FUNCTIONS: dict[str, _Builder] = {
     **{name: partial(_build_float_function, name) for name in ("sqrt", "ln", "log", "exp")},
-    **{name: partial(_build_text_function, name) for name in ("lower", "upper")},
+    **TEXT_FUNCTIONS,
     "floor": partial(_build_integer_part, "floor"),
     "ceil": partial(_build_integer_part, "ceil"),
     "ceiling": partial(_build_integer_part, "ceil"),
@@ -217,6 +217,7 @@ _FUNCTIONS: dict[str, _Builder] = {
     "timezone": time_functions.build_at_time_zone,
     "to_date": time_functions.build_to_date,
     "to_timestamp": time_functions.build_to_timestamp,
+    "generate_series": _refuse_series,
 }
 _CLOCK_FUNCTIONS = dict.fromkeys(("now", "transaction_timestamp", "statement_timestamp"), SqlType.TIMESTAMPTZ)
 _CLOCK_TYPES = _CLOCK_FUNCTIONS | {

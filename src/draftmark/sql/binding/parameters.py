@@ -14,6 +14,7 @@ _ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
     "date_trunc": ("day", None, "UTC"),
     "date_part": ("day",),
     "timezone": ("UTC",),
+    "to_char": (None, "9"),
     **dict.fromkeys(("like", "ilike"), (None, None, "!")),
 }
 # The same for constants that are valid only together, so that a parameter among them replaces all.

@@ -19,7 +19,6 @@ from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval, concatenate_intervals, is_exact_interval
 from draftmark.sql.evaluation.kernels import (
-    MAX_CONCATENATION_LENGTH,
     apply_kernel,
     charge_texts,
     convert_to_decimals,
@@ -28,6 +27,7 @@ from draftmark.sql.evaluation.kernels import (
 )
 from draftmark.sql.evaluation.numbers import build_range_error
 from draftmark.sql.evaluation.numeric_floats import convert_to_exact, has_decimals, restore_digits
+from draftmark.sql.evaluation.text_kernels import MAX_CONCATENATION_LENGTH
 from draftmark.sql.evaluation.vectors import (
     Vector,
     approximate_vector,
@@ -147,9 +147,19 @@ def _omit_long_concatenations(operands: list[Vector], is_active: np.ndarray) -> 
     return list(map(omit_texts, operands)) if is_omitted.any() else operands
 
 
+def _replace_unused_arguments(call: Call, operands: list[Vector], is_active: np.ndarray) -> list[Vector]:
+    """Give the last argument a value that raises no error, in the rows whose result is NULL or not needed."""
+    last = operands[-1]
+    is_unused = reduce(np.logical_or, [operand.is_null for operand in operands], ~is_active)
+    values = np.where(is_unused, "" if call.name == "replace" else 1, last.values)
+    return [*operands[:-1], build_exact_vector(values, last.is_null)] if last.is_exact else operands
+
+
 def _evaluate_strict_call(call: Call, operands: list[Vector], is_active: np.ndarray) -> Vector:
     if call.name == "||":
         operands = _omit_long_concatenations(operands, is_active)
+    elif call.name in ("substring", "split_part", "replace") and type(call.arguments[-1]) is not Constant:
+        operands = _replace_unused_arguments(call, operands, is_active)
     is_exact = all(operand.is_exact for operand in operands)
     if not is_exact:
         operands = list(map(approximate_vector, operands, call.arguments))

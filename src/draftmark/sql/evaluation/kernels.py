@@ -6,6 +6,7 @@ Each kernel also accepts object arrays of Python integers and Decimals, on which
 import operator
 from collections.abc import Callable
 from decimal import Decimal, localcontext
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,8 @@ from draftmark.sql.evaluation.numbers import (
     parse_decimal,
     round_decimal,
 )
+from draftmark.sql.evaluation.templates import format_number, format_times
+from draftmark.sql.evaluation.text_kernels import MAX_CONCATENATION_LENGTH, TEXT_KERNELS
 from draftmark.sql.evaluation.time_buckets import TIME_FIELDS, add_months, compute_time_labels
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
@@ -33,8 +36,6 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.time_zones import DAY_US, convert_time_zone
-
-MAX_CONCATENATION_LENGTH = 4096
 
 _TEXT_OVERHEAD_BYTES = 56
 
@@ -137,6 +138,16 @@ def _convert_case(call: Call, values: np.ndarray) -> np.ndarray:
     return convert_case(call.name, pa.array(values, pa.string())).to_numpy(zero_copy_only=False)
 
 
+def _apply_text_kernel(call: Call, *arguments: np.ndarray) -> np.ndarray:
+    values = np.frompyfunc(TEXT_KERNELS[call.name], len(arguments), 1)(*arguments)
+    return values if call.type is SqlType.TEXT else values.astype(np.int64)
+
+
+def _format_numbers(call: Call, values: np.ndarray) -> np.ndarray:
+    values = convert_to_decimals(values) if call.arguments[0].type is SqlType.NUMERIC else values
+    return _map_objects(partial(format_number, call.parameter, call.arguments[0].type), values)
+
+
 def _match_list(call: Call, values: np.ndarray) -> np.ndarray:
     members = call.parameter if values.dtype.kind != "f" else frozenset(map(float, call.parameter))
     return _map_objects(members.__contains__, values).astype(np.bool_)
@@ -177,6 +188,9 @@ KERNELS: dict[str, Callable[..., np.ndarray]] = {
     "ilike": _match_pattern,
     "lower": _convert_case,
     "upper": _convert_case,
+    **dict.fromkeys(TEXT_KERNELS, _apply_text_kernel),
+    "format_time": lambda call, values: format_times(call.parameter, values),
+    "format_number": _format_numbers,
     "bucket": lambda call, values: compute_time_labels(call.parameter, values.astype(np.int64)),
     "field": lambda call, values: TIME_FIELDS[call.parameter][1](values.astype(np.int64)),
     "count_days": lambda call, microseconds: microseconds // DAY_US,

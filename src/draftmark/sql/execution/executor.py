@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import compress
+from itertools import chain, compress
 from typing import cast
 
 import msgspec
@@ -37,6 +37,7 @@ from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.vectors import require_exact
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.certain_claims import find_claimed_cells, widen_unproven_cells
+from draftmark.sql.execution.generated_rows import generate_rows
 from draftmark.sql.execution.group_ids import prefix_group_ids, request_group_ids
 from draftmark.sql.execution.precision import compute_relative_errors, is_number_type
 from draftmark.sql.execution.projection import GroupSelector, Projection, compute_miss_rate_share, project_rows
@@ -64,15 +65,17 @@ from draftmark.sql.planning.filters import (
     list_occupied_days,
 )
 from draftmark.sql.planning.fixed_point import encode_sortable
-from draftmark.sql.planning.grouping import KeyCase
+from draftmark.sql.planning.grouping import KeyCase, merge_key_case
 from draftmark.sql.planning.lookups import resolve_subqueries
 from draftmark.sql.planning.plan import (
     MAX_JOINED_ROW_COUNT,
     AggregateScan,
     Concatenation,
+    ListedRows,
     PreviewScan,
     Regroup,
     SelectPlan,
+    Series,
     Stage,
     StageSource,
     Subquery,
@@ -131,6 +134,25 @@ def _build_frame(
     return frame
 
 
+def _mark_possible_nulls(frame: Frame, key_count: int) -> Frame:
+    """Return the values that a LEFT JOIN reads, given that some rows of `frame` may not exist."""
+    is_likely, is_certain = (fill_mask(mask, frame.row_count) for mask in (frame.is_likely, frame.is_certain))
+    columns = frame.columns[:key_count]
+    for column in frame.columns[key_count:]:
+        may_be_null = ~is_certain & ~(get_null_mask(column.low) & get_null_mask(column.estimate))
+        may_be_null |= False if column.may_be_null is None else column.may_be_null
+        columns.append(Interval(pc.if_else(is_likely, column.estimate, None), column.low, column.high, may_be_null))
+    return Frame(columns, frame.row_count)
+
+
+def _load_rows(scan: PreviewScan, rows: pa.Table) -> Frame:
+    columns = [
+        conform_array(combine_column(rows[name].cast(FRAME_TYPES[sql_type])), sql_type)
+        for name, sql_type in zip(scan.columns, scan.column_types, strict=True)
+    ]
+    return Frame(list(map(build_exact_interval, columns)), rows.num_rows)
+
+
 def _build_lookup_table(subquery: Subquery, frame: Frame) -> LookupTable:
     if subquery.kind == "scalar" and frame.row_count > 1:
         raise build_invalid_error("a subquery in an expression returned more than one row")
@@ -161,13 +183,10 @@ class _Executor:
         """With `is_empty`, no row of the result is needed, so the table is not read."""
         source, is_empty = stage.source, is_empty or stage.limit == 0
         sibling_ratio, self.contender_ratio = self.contender_ratio, 1.0
-        for subquery in stage.subqueries:
-            combines_rows = keeps_possible_rows or isinstance(source, WindowScan)
-            await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
-        if self._tables:
-            resolve = partial(resolve_subqueries, tables=self._tables, folds_constants=False)
-            stage = stage.replace_expressions(resolve)
+        if stage.subqueries or self._tables:
+            stage = await self.run_subqueries(stage, keeps_possible_rows, is_empty)
             if isinstance(source, WindowScan):
+                resolve = partial(resolve_subqueries, tables=self._tables, folds_constants=False)
                 source = replace(source, calls=tuple(cast(Call, resolve(call)) for call in source.calls))
         if isinstance(source, AggregateScan):
             projection = await self._run_aggregate_scan(source, stage, keeps_possible_rows, is_empty)
@@ -181,10 +200,19 @@ class _Executor:
         self.contender_ratio = max(self.contender_ratio, sibling_ratio)
         return projection
 
+    async def run_subqueries(self, stage: Stage, keeps_possible_rows: bool, is_empty: bool) -> Stage:
+        """Return `stage` with their results in its expressions."""
+        combines_rows = keeps_possible_rows or isinstance(stage.source, WindowScan)
+        for subquery in stage.subqueries:
+            await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
+        return stage.replace_expressions(partial(resolve_subqueries, tables=self._tables, folds_constants=False))
+
     async def _run_subquery(self, subquery: Subquery, needs_certain_rows: bool, is_empty: bool) -> None:
         frame = await self._load_frame(subquery.stage, needs_certain_rows, is_empty)
         if needs_certain_rows and frame.is_certain is not None and not frame.is_certain.all():
-            raise build_needs_exact_error("the estimates do not decide which rows a subquery has")
+            if not subquery.allows_uncertain_rows:
+                raise build_needs_exact_error("the estimates do not decide which rows a subquery has")
+            frame = _mark_possible_nulls(frame, subquery.key_count)
         self._tables[subquery.index] = _build_lookup_table(subquery, frame)
 
     async def _load_frame(self, source: StageSource, keeps_possible_rows: bool, is_empty: bool) -> Frame:
@@ -193,6 +221,8 @@ class _Executor:
             return projection.include_contenders() if keeps_possible_rows else projection.frame
         if isinstance(source, PreviewScan):
             return await self._run_preview_scan(source, is_empty)
+        if isinstance(source, ListedRows | Series):
+            return generate_rows(source, partial(resolve_subqueries, tables=self._tables, folds_constants=True))
         if isinstance(source, Regroup):
             return regroup_frame(source, await self._load_frame(source.source, True, is_empty))
         if isinstance(source, WindowScan):
@@ -237,15 +267,25 @@ class _Executor:
         self.max_selection_error = max(self.max_selection_error, estimates.selection_error)
         return estimates
 
+    async def _list_groups(self, rows: TableRows, aggregation: Aggregation) -> GroupEstimates:
+        """Return every group that may have a row, without refining any."""
+        selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
+        return await self._aggregate(rows, aggregation, selector, False)
+
+    async def _merge_key_cases(self, scan: AggregateScan, prerequisites: Prerequisites) -> None:
+        compiler = FilterCompiler(prerequisites, scan.rows.has_subqueries)
+        predicate = compiler.compile_condition(prerequisites.resolve_expression(scan.rows.condition))
+        for case in chain.from_iterable(scan.resolve_key_cases(prerequisites)):
+            if case.mapping and case.key:
+                groups = await self._list_groups(scan.rows, Aggregation(predicate, (case.key,), (_COUNT_ROWS,)))
+                prerequisites.merged_cases[case] = merge_key_case(case, groups.keys[0])
+
     async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
         condition = prerequisites.resolve_expression(rows.condition)
         conjuncts = condition.arguments if type(condition) is Call and condition.name == "and" else (condition,)
         condition = build_and(*(conjunct for conjunct in conjuncts if not find_calls(conjunct, "field")))
         predicate = FilterCompiler(prerequisites, rows.has_subqueries).compile_condition(condition)
-        selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
-        return list_occupied_days(
-            await self._aggregate(rows, build_day_aggregation(predicate, column), selector, False)
-        )
+        return list_occupied_days(await self._list_groups(rows, build_day_aggregation(predicate, column)))
 
     async def _load_prerequisites(self, rows: TableRows, conditions: list[Expression]) -> Prerequisites | None:
         columns = list_calendar_columns(conditions)
@@ -260,6 +300,8 @@ class _Executor:
         self, scan: AggregateScan, stage: Stage, keeps_possible_rows: bool, is_empty: bool
     ) -> Projection:
         prerequisites = None if is_empty else await self._load_prerequisites(scan.rows, scan.list_conditions())
+        if not is_empty and any(case.mapping for cases in scan.key_cases for case in cases):
+            await self._merge_key_cases(scan, prerequisites := prerequisites or Prerequisites())
         aggregations = scan.static_aggregations if prerequisites is None else scan.compile_aggregations(prerequisites)
         requests = [aggregation.mark_existence_tests() if cases else aggregation for cases, aggregation in aggregations]
         if len(aggregations) == 1:
@@ -278,26 +320,24 @@ class _Executor:
             check_cell_count(group_count, len(aggregation.measures))
         return project_rows(stage, concatenate_frames(frames), keeps_possible_rows)
 
-    async def _run_preview_scan(self, scan: PreviewScan, is_empty: bool) -> Frame:
-        predicate: Predicate = NO_ROWS
-        if scan.limit and not is_empty:
-            prerequisites = await self._load_prerequisites(scan.rows, [scan.rows.condition]) or Prerequisites()
-            condition = prerequisites.resolve_expression(scan.rows.condition)
-            predicate = FilterCompiler(prerequisites, scan.rows.has_subqueries).compile_condition(condition)
-        if predicate == NO_ROWS:
-            return Frame([build_exact_interval(pa.array([], FRAME_TYPES[item])) for item in scan.column_types], 0)
+    async def compile_preview(self, scan: PreviewScan) -> tuple[Predicate, tuple[RowOrder, ...]]:
+        prerequisites = await self._load_prerequisites(scan.rows, [scan.rows.condition]) or Prerequisites()
+        condition = prerequisites.resolve_expression(scan.rows.condition)
         order = tuple(
             RowOrder(
                 encode_expression(encode_sortable(prerequisites.resolve_expression(key))), is_descending, is_nulls_first
             )
             for key, is_descending, is_nulls_first in scan.sort_keys
         )
-        table = await self._get_source(scan.rows).preview_rows(scan.columns, predicate, scan.limit, order)
-        columns = [
-            conform_array(combine_column(table[name].cast(FRAME_TYPES[sql_type])), sql_type)
-            for name, sql_type in zip(scan.columns, scan.column_types, strict=True)
-        ]
-        return Frame(list(map(build_exact_interval, columns)), table.num_rows)
+        return FilterCompiler(prerequisites, scan.rows.has_subqueries).compile_condition(condition), order
+
+    async def _run_preview_scan(self, scan: PreviewScan, is_empty: bool) -> Frame:
+        predicate, order = (NO_ROWS, ()) if is_empty or not scan.limit else await self.compile_preview(scan)
+        if predicate == NO_ROWS:
+            return Frame([build_exact_interval(pa.array([], FRAME_TYPES[item])) for item in scan.column_types], 0)
+        return _load_rows(
+            scan, await self._get_source(scan.rows).preview_rows(scan.columns, predicate, scan.limit, order)
+        )
 
 
 def _get_column_index(plan: SelectPlan, output_index: int) -> int:
@@ -390,6 +430,34 @@ async def _run_root_stage(stage: Stage, source: RowSource) -> tuple[Projection, 
         if is_adjusted_by_source or needed_share >= (share / _MIN_SHARE_REDUCTION if share < 1 else 1):
             return projection, recording, executor.max_selection_error
         share = needed_share
+
+
+@dataclass(frozen=True)
+class ResolvedExport:
+    """A query of plain rows whose subqueries have run. The caller reads, sorts and limits the rows."""
+
+    plan: SelectPlan
+    stage: Stage
+    scan: PreviewScan
+    predicate: Predicate
+    order: tuple[RowOrder, ...]
+
+    def project_rows(self, rows: pa.Table) -> pa.Table:
+        frame = project_rows(Stage(self.scan, self.stage.outputs), _load_rows(self.scan, rows), False).frame
+        arrays, schema = [], self.plan.result_schema
+        for index in range(len(frame.columns)):
+            arrays += _convert_output(self.plan, frame, index)
+        for values, field in zip(arrays, schema, strict=True):
+            if values.type != field.type:  # The client already has the types.
+                raise build_invalid_error(f'a value of column "{field.name}" is out of the range of {field.type}')
+        return pa.Table.from_arrays(arrays, schema=schema)
+
+
+async def resolve_export(plan: SelectPlan, source: RowSource) -> ResolvedExport:
+    executor, scan = _Executor(source, 1.0), plan.stage.source
+    assert isinstance(scan, PreviewScan)
+    stage = await executor.run_subqueries(plan.stage, keeps_possible_rows=False, is_empty=False)
+    return ResolvedExport(plan, stage, scan, *await executor.compile_preview(scan))
 
 
 async def execute_select(plan: SelectPlan, source: RowSource, max_absolute_error: float = 0.0) -> SelectResult:

@@ -10,7 +10,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import charge_bytes
 from draftmark.sql.evaluation.frames import Frame
 from draftmark.sql.expressions import Constant
-from draftmark.sql.planning.plan import AggregateScan, Concatenation, Regroup, Stage, WindowScan
+from draftmark.sql.planning.plan import AggregateScan, Concatenation, ListedRows, Regroup, Series, Stage, WindowScan
 
 _ID_BYTES_PER_KEY = 100  # Beyond the copies of its text.
 
@@ -32,7 +32,7 @@ def request_group_ids(stage: Stage, group_ids: tuple[str, ...] | None) -> Stage:
     if isinstance(source, WindowScan):  # Its values depend on all rows of its source.
         listed = None if group_ids is None else _select_without_windows(source, group_ids)
         source = replace(source, source=request_group_ids(source.source, None), listed_groups=listed)
-    if isinstance(source, AggregateScan | Regroup | WindowScan):
+    if isinstance(source, AggregateScan | Regroup | WindowScan | ListedRows | Series):
         return replace(stage, source=source, assigns_group_ids=True, group_ids=group_ids)
     if group_ids is not None:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "group_ids requires a query that aggregates")
@@ -72,6 +72,8 @@ def assign_group_ids(stage: Stage, frame: Frame) -> Frame:
     if isinstance(source := stage.source, AggregateScan | Regroup):
         key_count = source.key_count if isinstance(source, Regroup) else len(source.keys)
         frame = replace(frame, group_ids=_encode_ids(frame, key_count))
+    elif isinstance(source, ListedRows | Series):
+        frame = replace(frame, group_ids=np.arange(frame.row_count).astype(str).astype(object))
     if stage.group_ids is None or frame.group_ids is None:
         return frame
     is_kept = pc.is_in(pa.array(frame.group_ids, pa.string()), pa.array(stage.group_ids, pa.string()))

@@ -32,6 +32,10 @@ class TokenReader:
     def is_at_end(self) -> bool:
         return self._index == len(self._tokens)
 
+    @property
+    def remaining_tokens(self) -> list[Token]:
+        return self._tokens[self._index :]
+
     def peek_word(self, offset: int = 0) -> str:
         """Return a keyword or symbol in lowercase, or "" for a quoted token or the end."""
         if self._index + offset >= len(self._tokens):
@@ -78,11 +82,13 @@ class TokenReader:
         return name
 
     def read_table_name(self) -> str:
-        name = self.read_name("a table name")
-        if not self.accept_words("."):
-            return name
-        check_schema_name(name)
-        return self.read_name("a table name")
+        """A cluster answers to every database name, so any can precede the schema."""
+        names = [self.read_name("a table name")]
+        while len(names) < 3 and self.accept_words("."):
+            names.append(self.read_name("a table name"))
+        if len(names) > 1:
+            check_schema_name(names[-2])
+        return names[-1]
 
 
 def check_schema_name(name: str) -> None:
@@ -138,7 +144,7 @@ def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     return column, is_not_null
 
 
-def _read_options(reader: TokenReader, has_values: bool = True) -> dict[str, str]:
+def read_options(reader: TokenReader, has_values: bool = True) -> dict[str, str]:
     options: dict[str, str] = {}
     reader.expect_word("(")
     while not options or reader.accept_words(","):
@@ -173,7 +179,7 @@ def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
         schema = append_column(schema, column)
         not_null_names += [column.name] if is_not_null else []
     reader.expect_word(")")
-    schema = apply_create_options(schema, _read_options(reader) if reader.accept_words("with") else {})
+    schema = apply_create_options(schema, read_options(reader) if reader.accept_words("with") else {})
     _check_nullability(not_null_names, schema.time_column)
     return statements.CreateTable(schema, if_not_exists)
 
@@ -198,7 +204,7 @@ def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
         reader.expect_word("to")
         return statements.RenameColumn(table_name, column_name, reader.read_name("a column name"))
     if (has_values := reader.accept_words("set")) or reader.accept_words("reset"):
-        options = {name: text if has_values else None for name, text in _read_options(reader, has_values).items()}
+        options = {name: text if has_values else None for name, text in read_options(reader, has_values).items()}
         for name in options.keys() - _ALTERABLE_OPTIONS:
             hint = f"only {' and '.join(_ALTERABLE_OPTIONS)} can change"
             raise build_unsupported_error(f'changing table option "{name}"', hint)
@@ -207,9 +213,26 @@ def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
     raise reader.build_syntax_error("ADD, DROP, RENAME, SET or RESET")
 
 
+def _read_drop_behavior(reader: TokenReader) -> bool:
+    """Return whether it is CASCADE."""
+    return not reader.accept_words("restrict") and reader.accept_words("cascade")
+
+
 def _parse_drop_table(reader: TokenReader) -> statements.DropTable:
     if_exists = reader.accept_words("if", "exists")
-    return statements.DropTable(reader.read_table_name(), if_exists)
+    return statements.DropTable(reader.read_table_name(), if_exists, _read_drop_behavior(reader))
+
+
+def _parse_drop_view(reader: TokenReader) -> statements.DropView:
+    if_exists = reader.accept_words("if", "exists")
+    return statements.DropView(reader.read_table_name(), if_exists, _read_drop_behavior(reader))
+
+
+def _parse_alter_view(reader: TokenReader) -> statements.RenameTable:
+    view_name = reader.read_table_name()
+    if not reader.accept_words("rename", "to"):
+        raise build_unsupported_error("ALTER VIEW other than RENAME TO", "use CREATE OR REPLACE VIEW")
+    return statements.RenameTable(view_name, reader.read_name("a view name"), requires_view=True)
 
 
 def _parse_optimize_table(reader: TokenReader) -> statements.OptimizeTable:
@@ -283,6 +306,8 @@ _PARSERS = {
     ("create", "table"): _parse_create_table,
     ("alter", "table"): _parse_alter_table,
     ("drop", "table"): _parse_drop_table,
+    ("alter", "view"): _parse_alter_view,
+    ("drop", "view"): _parse_drop_view,
     ("optimize", "table"): _parse_optimize_table,
     ("create", "user"): _parse_create_user,
     ("alter", "user"): _parse_alter_user,

@@ -60,7 +60,7 @@ _CONSTRUCT_NAMES = {
     "Exists": "EXISTS", "IgnoreNulls": "IGNORE NULLS", "Select": "a subquery here",
     "Placeholder": "an unbound parameter", "Parameter": "an unbound parameter", "Order": "ORDER BY in an aggregate",
     "Tuple": "a row constructor", "sample": "TABLESAMPLE", "locks": "FOR UPDATE",
-    "columns": "a column alias list", "laterals": "LATERAL",
+    "laterals": "LATERAL",
     "symmetric": "BETWEEN SYMMETRIC", "with_ties": "WITH TIES", "recursive": "WITH RECURSIVE",
     "using": "JOIN ... USING", "all": "GROUP BY ALL", "on": "DISTINCT ON", "method": "NATURAL JOIN",
     "into": "SELECT INTO", "RegexpLike": "a regular expression match (~)", "SimilarTo": "SIMILAR TO",
@@ -93,7 +93,7 @@ def convert_identifier(node: Any) -> str:
 
 
 def _convert_column(node: exp.Expr, depth: int) -> Node:
-    check_arguments(node, "this", "table", "db")
+    check_arguments(node, "this", "table", "db", "catalog")
     if node.args.get("db"):
         check_schema_name(convert_identifier(node.args["db"]))
     qualifier = convert_identifier(node.args["table"]) if node.args.get("table") else ""
@@ -198,6 +198,8 @@ def _convert_in(node: exp.Expr, depth: int) -> Node:
     check_arguments(node, "this", "expressions", "query")
     if node.args.get("query"):
         return _convert_subquery(node.args["query"], depth, convert_expression(node.this, depth))
+    if len(node.expressions) == 1 and type(node.expressions[0]) is exp.Values:
+        return _convert_subquery(node.expressions[0], depth, convert_expression(node.this, depth))
     if not node.expressions:
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: the list of IN is empty")
     return _build_operation("in", depth, node.this, *node.expressions)

@@ -5,16 +5,14 @@ from contextlib import suppress
 from functools import lru_cache
 
 from msgspec.structs import replace
-from sqlglot import exp
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.parsing.ddl import parse_definition, parse_grant, parse_show, parse_truncate
-from draftmark.sql.parsing.expression_syntax import PARAMETER_KEY
 from draftmark.sql.parsing.postgres_grammar import check_postgres_reading
-from draftmark.sql.parsing.query_syntax import QueryConverter
+from draftmark.sql.parsing.query_statements import QUERY_START_TYPES, parse_creation, parse_insert, parse_select
 from draftmark.sql.parsing.simple_filters import find_simple_filter
 from draftmark.sql.parsing.statements import (
     MAX_TEMPLATE_COUNT,
@@ -26,49 +24,28 @@ from draftmark.sql.parsing.statements import (
     is_irreversible,
 )
 from draftmark.sql.parsing.syntax import Name
-from draftmark.sql.parsing.token_rewrites import rewrite_tokens
 from draftmark.sql.parsing.tokens import (
     MAX_SQL_LENGTH,
     MAX_TOKEN_COUNT,
-    build_nesting_error,
-    parse_tokens,
+    check_structure,
     tokenize_statement,
+    tokenize_text,
 )
 
 __all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
 
-_QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
 _OTHER_STATEMENTS = frozenset({
     "abort", "analyze", "begin", "call", "close", "comment", "commit", "deallocate", "declare", "describe", "discard",
     "do", "end", "execute", "fetch", "listen", "lock", "merge", "notify", "prepare", "refresh", "reindex",
-    "reset", "rollback", "savepoint", "set", "start", "table", "update", "vacuum", "values",
+    "reset", "rollback", "savepoint", "set", "start", "table", "update", "vacuum",
 })  # fmt: skip
 _CLAUSE_TYPES = frozenset({
     TokenType.USING, TokenType.RETURNING, TokenType.GROUP_BY, TokenType.HAVING, TokenType.ORDER_BY, TokenType.LIMIT,
     TokenType.OFFSET, TokenType.FETCH, TokenType.UNION, TokenType.EXCEPT, TokenType.INTERSECT,
 })  # fmt: skip
 _MAX_TEMPLATE_SQL_LENGTH = 2048
-_MAX_COLLECTED_TOKEN_COUNT = 1000  # A larger tree would reach the oldest generation and lengthen its collections.
 _SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
 _FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
-
-
-def _parse_select(tokens: list[Token], text: str, parameters: Parameters = None) -> Select:
-    tokens = rewrite_tokens(tokens)
-    tree = parse_tokens(tokens, text)
-    if parameters:
-        for placeholder in tree.find_all(exp.Parameter):
-            if placeholder.name in parameters:
-                placeholder.meta[PARAMETER_KEY] = parameters[placeholder.name]
-    converter = QueryConverter()
-    try:
-        query = converter.convert_query(tree, {})
-    except RecursionError:  # Raised by sqlglot when it prints a deep expression for a refusal.
-        raise build_nesting_error() from None
-    if len(tokens) > _MAX_COLLECTED_TOKEN_COUNT:
-        for node in tree.walk():
-            node.parent = None
-    return Select(converter.table_name, query)
 
 
 def _parse_delete(tokens: list[Token], text: str, parameters: Parameters) -> DeleteRows:
@@ -80,7 +57,7 @@ def _parse_delete(tokens: list[Token], text: str, parameters: Parameters) -> Del
         if depth == 0 and token.token_type in _CLAUSE_TYPES:
             raise build_unsupported_error(f"{token.text.upper()} in DELETE")
     text = f"SELECT COUNT(*) {text[tokens[1].start :]}"
-    select = _parse_select(tokenize_statement(text), text, parameters)
+    select = parse_select(tokenize_statement(text), text, parameters)
     if select.query.source is None or select.query.source.table_name is None or select.query.joins:
         raise build_unsupported_error("DELETE from anything but one table")
     return DeleteRows(select.query.source.table_name, select)
@@ -95,7 +72,7 @@ def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
 @lru_cache(MAX_TEMPLATE_COUNT)
 def _parse_template(text: str) -> Select | None:
     """Return None if `text` has a _FILTER_MARKER that is not the whole WHERE clause of the outermost query."""
-    select = _parse_select(tokenize_statement(text), text)
+    select = parse_select(tokenize_statement(text), text)
     query = select.query
     if _FILTER_MARKER in text:
         if query.where != Name(_FILTER_MARKER):
@@ -129,18 +106,23 @@ def parse_uncached_statement(text: str, parameters: Parameters = None) -> Statem
 
 
 def _parse_text(text: str, parameters: Parameters) -> Statement:
-    tokens = tokenize_statement(text)
-    if tokens[0].token_type in _QUERY_START_TYPES:
-        return _parse_select(tokens, text, parameters)
+    tokens = tokenize_text(text)
+    if tokens[0].token_type is TokenType.INSERT:
+        return parse_insert(tokens, text, parameters)
+    check_structure(tokens)
+    if tokens[0].token_type in QUERY_START_TYPES:
+        return parse_select(tokens, text, parameters)
     keyword = tokens[0].text.lower()
     if keyword == "explain":
         tokens, text = _unpack_command(tokens)
         words = [token.text.upper() for token in tokens[:2] if token.token_type is not TokenType.L_PAREN]
         if words and words[0] not in ("SELECT", "WITH"):
             raise build_unsupported_error(f"EXPLAIN {words[0][:80]}")
-        return Explain(_parse_select(tokens, text, parameters))
+        return Explain(parse_select(tokens, text, parameters))
     if keyword == "optimize":
         return parse_definition([tokens[0], *_unpack_command(tokens)[0]])
+    if keyword == "create" and (creation := parse_creation(tokens, text, parameters)):
+        return creation
     if keyword in ("create", "alter", "drop"):
         return parse_definition(tokens)
     if keyword == "delete":
@@ -151,8 +133,8 @@ def _parse_text(text: str, parameters: Parameters) -> Statement:
         return parse_grant(tokens)
     if keyword == "show":
         return parse_show(_unpack_command(tokens)[0])
-    if keyword in ("insert", "copy"):
-        raise build_unsupported_error(keyword.upper(), "use POST /v1/tables/{table}/rows or `draftmark load`")
+    if keyword == "copy":
+        raise build_unsupported_error("this COPY", "use COPY (SELECT ...) TO STDOUT, or `draftmark load` to store rows")
     if keyword in _OTHER_STATEMENTS:
         raise build_unsupported_error(keyword.upper())
     raise DraftmarkError(ErrorCode.SYNTAX_ERROR, f'syntax error at or near "{tokens[0].text[:80]}"')

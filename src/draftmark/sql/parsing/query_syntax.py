@@ -85,8 +85,39 @@ def _convert_alias(node: exp.Expr, default: str) -> str:
     alias = node.args.get("alias")
     if alias is None:
         return default
-    check_arguments(alias, "this")
+    check_arguments(alias, "this", "columns")
     return convert_identifier(alias.this)
+
+
+def _convert_column_aliases(node: exp.Expr) -> tuple[str, ...]:
+    return tuple(map(convert_identifier, node.args["alias"].columns)) if node.args.get("alias") else ()
+
+
+def _convert_rows(node: exp.Expr) -> tuple[tuple[Node, ...], ...]:
+    """Convert a VALUES list."""
+    check_arguments(node, "expressions", "alias")
+    if not all(type(row) is exp.Tuple and row.expressions for row in node.expressions):
+        raise build_node_error(None)
+    return tuple(map(_convert_key_list, node.expressions))
+
+
+def _move_series_to_source(query: Query) -> Query:
+    """Rewrite SELECT generate_series(...), which has no FROM clause, as a query of that series."""
+    calls: dict[str, Operation] = {}
+
+    def replace_series(node: Node) -> Node:
+        if type(node) is not Operation:
+            return node
+        if node.name != "generate_series" or calls.setdefault(node.name, node) != node:
+            return Operation(node.name, tuple(map(replace_series, node.arguments)))
+        return Name(node.name)
+
+    items = tuple(replace(item, node=replace_series(item.node)) for item in query.items)
+    return replace(query, items=items, source=Source("", series=calls["generate_series"])) if calls else query
+
+
+def select_all_columns(source: Source) -> Query:
+    return Query((SelectItem(Star(), _UNNAMED),), source)
 
 
 def _convert_condition(clause: exp.Expr | None) -> Node | None:
@@ -186,6 +217,8 @@ class QueryConverter:
         if type(node) is exp.Subquery:
             check_arguments(node, "this")
             return self.convert_query(node.this, common_tables)
+        if type(node) is exp.Values:
+            node = exp.Select(expressions=[exp.Star()], from_=exp.From(this=node))
         if type(node) not in (exp.Select, exp.Union):
             raise build_node_error(node)
         self._add_query_count(1)
@@ -202,7 +235,7 @@ class QueryConverter:
         if clauses.get("distinct"):
             check_arguments(clauses["distinct"])
         group_by, grouping_sets = _convert_group_by(clauses.get("group"))
-        return Query(
+        query = Query(
             source=self._convert_source(clauses["from_"].this, common_tables) if clauses.get("from_") else None,
             joins=tuple(self._convert_join(join, common_tables) for join in clauses.get("joins") or ()),
             items=tuple(map(_convert_item, node.expressions)),
@@ -217,6 +250,7 @@ class QueryConverter:
             is_distinct=bool(clauses.get("distinct")),
             table_names=tuple(self._table_names),
         )
+        return query if query.source else _move_series_to_source(query)
 
     def _convert_union(self, node: exp.Expr, common_tables: dict[str, Query]) -> Query:
         """Flatten a left-deep chain, so that its length does not count as depth."""
@@ -236,17 +270,33 @@ class QueryConverter:
             if name in common_tables:
                 raise build_invalid_error(f'WITH query name "{name}" is specified more than once')
             initial_count = self._query_count
-            query = common_tables[name] = self.convert_query(node.this, outer_tables | common_tables)
+            query = self.convert_query(node.this, outer_tables | common_tables)
+            if column_names := _convert_column_aliases(node):
+                query = select_all_columns(Source(name, (query,), column_names=column_names))
+            common_tables[name] = query
             self._common_query_counts[id(query)] = chain([0], repeat(self._query_count - initial_count))
         return outer_tables | common_tables
 
     def _convert_source(self, node: Any, common_tables: dict[str, Query]) -> Source:
+        source = self._convert_relation(node, common_tables)
+        if column_names := _convert_column_aliases(node):
+            return replace(source, column_names=column_names)
+        return replace(source, column_names=(source.alias,)) if source.series else source
+
+    def _convert_relation(self, node: Any, common_tables: dict[str, Query]) -> Source:
+        if type(node) is exp.Values:
+            return Source(_convert_alias(node, ""), rows=_convert_rows(node))
         if type(node) is exp.Subquery:
             check_arguments(node, "this", "alias")
             return Source(_convert_alias(node, ""), (self.convert_query(node.this, common_tables),))
         if type(node) is not exp.Table:
             raise build_node_error(node)
-        check_arguments(node, "this", "db", "alias")
+        check_arguments(node, "this", "db", "catalog", "alias")
+        if type(node.this) is exp.Anonymous:
+            call = convert_expression(node.this)
+            if type(call) is not Operation or call.name != "generate_series":
+                raise build_unsupported_error("a function other than generate_series() in FROM")
+            return Source(_convert_alias(node, call.name), series=call)
         name = convert_identifier(node.this)
         if node.args.get("db"):
             check_schema_name(convert_identifier(node.args["db"]))

@@ -19,12 +19,18 @@ class QueryTemplate:
     query: Query  # Without that clause; any other kind of WHERE clause is part of the template.
 
 
+class InsertTarget(msgspec.Struct, frozen=True):
+    columns: tuple[Column, ...]  # With their public names.
+    is_listed: bool  # Otherwise the query may fill only the first ones.
+
+
 class Select(msgspec.Struct, frozen=True, gc=False):
     """A query. `table_name` is the one table that it reads, or None if it has no FROM clause."""
 
     table_name: str | None
     query: Query
     template: QueryTemplate | None = None
+    target: InsertTarget | None = None  # The columns to which the outputs are converted.
 
 
 class Explain(msgspec.Struct, frozen=True):
@@ -36,9 +42,38 @@ class CreateTable(msgspec.Struct, frozen=True):
     if_not_exists: bool = False
 
 
+class CreateTableAs(msgspec.Struct, frozen=True):
+    table_name: str
+    select: Select
+    options: dict[str, str]
+    if_not_exists: bool = False
+    has_data: bool = True
+
+
+class Insert(msgspec.Struct, frozen=True):
+    table_name: str
+    column_names: tuple[str, ...]
+    select: Select
+    is_values: bool
+
+
+class CreateView(msgspec.Struct, frozen=True):
+    view_name: str
+    sql: str  # Of its query.
+    column_names: tuple[str, ...]
+    may_replace: bool = False
+
+
+class DropView(msgspec.Struct, frozen=True):
+    view_name: str
+    if_exists: bool = False
+    is_cascading: bool = False
+
+
 class DropTable(msgspec.Struct, frozen=True):
     table_name: str
     if_exists: bool = False
+    is_cascading: bool = False  # Whether the views that read it are dropped too.
 
 
 class AddColumn(msgspec.Struct, frozen=True):
@@ -60,8 +95,11 @@ class RenameColumn(msgspec.Struct, frozen=True):
 
 
 class RenameTable(msgspec.Struct, frozen=True):
+    """Also renames a view."""
+
     table_name: str
     new_name: str
+    requires_view: bool = False
 
 
 class SetTableOptions(msgspec.Struct, frozen=True):
@@ -114,8 +152,20 @@ class Show(msgspec.Struct, frozen=True):
 
 
 AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptions
-CatalogStatement = CreateTable | DropTable | AlterTable | CreateUser | AlterUser | DropUser | ChangeGrants
-Statement = Select | Explain | Show | CatalogStatement | DeleteRows | TruncateTable | OptimizeTable
+UserStatement = CreateUser | AlterUser | DropUser
+CatalogStatement = CreateTable | DropTable | AlterTable | CreateView | DropView | UserStatement | ChangeGrants
+RowStatement = Insert | CreateTableAs | DeleteRows | TruncateTable
+Statement = Select | Explain | Show | CatalogStatement | RowStatement | OptimizeTable
+
+
+def list_read_names(statement: Statement | None) -> tuple[str, ...]:
+    """Return the tables and views whose rows `statement` reads or deletes."""
+    if isinstance(statement, TruncateTable | DropTable | OptimizeTable):
+        return (statement.table_name,)
+    if isinstance(statement, Insert | CreateTableAs):
+        return statement.select.query.table_names
+    select = statement.count_query if isinstance(statement, DeleteRows) else statement
+    return select.query.table_names if isinstance(select, Select) else ()
 
 
 def is_irreversible(statement: Statement) -> bool:

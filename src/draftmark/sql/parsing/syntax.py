@@ -77,11 +77,15 @@ class OrderItem(msgspec.Struct, frozen=True, gc=False):
 
 
 class Source(msgspec.Struct, frozen=True, gc=False):
-    """An item of the FROM clause: a table, or the UNION ALL of one or more subqueries. A CTE is inlined."""
+    """An item of the FROM clause: a table, the UNION ALL of subqueries, VALUES or a series. A CTE is inlined."""
 
     alias: str
     queries: "tuple[Query, ...]" = ()
     table_name: str | None = None
+    rows: tuple[tuple[Node, ...], ...] = ()  # Of VALUES.
+    series: Operation | None = None  # A call of generate_series().
+    column_indices: tuple[int, ...] | None = None  # In a view, the columns that existed when it was defined.
+    column_names: tuple[str, ...] = ()  # Aliases of the first columns.
 
 
 class Join(msgspec.Struct, frozen=True, gc=False):

@@ -5,10 +5,11 @@ from itertools import pairwise
 
 from sqlglot.tokens import Token, TokenType
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.functions import FUNCTION_NAMES
 from draftmark.sql.binding.literals import normalize_unit, parse_number
 from draftmark.sql.binding.window_functions import WINDOW_FUNCTION_NAMES
-from draftmark.sql.parsing.tokens import DIALECT, fold_identifier
+from draftmark.sql.parsing.tokens import DIALECT, QUOTED_TYPES, fold_identifier
 from draftmark.sql.planning.measures import AGGREGATE_NAMES
 
 FUNCTION_MARKER = "\0"  # Cannot occur in SQL text.
@@ -16,6 +17,50 @@ INTERVAL_MARKER = "\0 0 a 0 a"  # If an interval has exactly one number with a u
 
 SUPPORTED_FUNCTION_NAMES = FUNCTION_NAMES | AGGREGATE_NAMES | WINDOW_FUNCTION_NAMES
 _INTERVAL_UNITS = ("microsecond", "millisecond", "second", "minute", "hour", "day", "week", "month", "quarter", "year")
+_TRIM_FUNCTIONS = {"both": "btrim", "leading": "ltrim", "trailing": "rtrim"}
+
+
+def _create_token(token_type: TokenType, text: str, neighbor: Token) -> Token:
+    return Token(token_type, text, neighbor.line, neighbor.col, neighbor.start, neighbor.end)
+
+
+def _split_arguments(tokens: list[Token], start: int) -> tuple[dict[str, list[Token]], int]:
+    """Split the arguments that begin at `start` by the keyword before each. Also return the index of their end."""
+    parts: dict[str, list[Token]] = {"": []}
+    depth, keyword = 0, ""
+    for index in range(start, len(tokens)):
+        token = tokens[index]
+        depth += (token.token_type is TokenType.L_PAREN) - (token.token_type is TokenType.R_PAREN)
+        if depth < 0:
+            return parts, index
+        if depth == 0 and token.token_type in (TokenType.FROM, TokenType.FOR) and token.text.lower() not in parts:
+            parts[keyword := token.text.lower()] = []
+        else:
+            parts[keyword].append(token)
+    return {"": tokens[start:]}, len(tokens)
+
+
+def _rewrite_keyword_arguments(tokens: list[Token]) -> None:
+    """Turn substring(x FROM a FOR b) and trim(LEADING a FROM x) into plain calls."""
+    for index in reversed(range(len(tokens) - 2)):
+        token = tokens[index]
+        if token.token_type is not TokenType.VAR or tokens[index + 1].token_type is not TokenType.L_PAREN:
+            continue
+        if (name := token.text.lower()) not in ("substring", "trim"):
+            continue
+        parts, end = _split_arguments(tokens, index + 2)
+        first = parts.pop("")
+        if name == "trim":
+            side = first[0].text.lower() if first and first[0].token_type not in QUOTED_TYPES else ""
+            token.text, first = _TRIM_FUNCTIONS.get(side, "btrim"), first[side in _TRIM_FUNCTIONS :]
+            arguments = [*parts.values(), first] if first else [*parts.values()]
+        else:
+            parts = {"from": [_create_token(TokenType.NUMBER, "1", token)]} | parts if parts else {}
+            arguments = [first, *parts.values()]
+        if not all(arguments) or (name == "trim" and "for" in parts):
+            raise DraftmarkError(ErrorCode.SYNTAX_ERROR, f"syntax error in the arguments of {name}()")
+        comma = _create_token(TokenType.COMMA, ",", token)
+        tokens[index + 2 : end] = [each for argument in arguments for each in (comma, *argument)][1:]
 
 
 def _protect_function_names(tokens: list[Token]) -> None:
@@ -45,6 +90,7 @@ def _count_type_tokens(tokens: list[Token]) -> int:
 
 def rewrite_tokens(tokens: list[Token]) -> list[Token]:
     """Also parenthesize each typed literal: sqlglot would apply the cast of TIMESTAMP '...'::date to the string."""
+    _rewrite_keyword_arguments(tokens)
     _protect_function_names(tokens)
     output, pending = tokens[:1], tokens[:0:-1]
     while pending:
@@ -57,7 +103,6 @@ def rewrite_tokens(tokens: list[Token]) -> list[Token]:
             if has_word and pending[-1].text.lower().removesuffix("s") in _INTERVAL_UNITS:
                 token.text = apply_interval_unit(token.text, pending.pop().text)
             token.text += INTERVAL_MARKER
-        position = (token.line, token.col, token.start, token.end)
-        output.insert(-type_length, Token(TokenType.L_PAREN, "(", *position))
-        output += (token, Token(TokenType.R_PAREN, ")", *position))
+        output.insert(-type_length, _create_token(TokenType.L_PAREN, "(", token))
+        output += (token, _create_token(TokenType.R_PAREN, ")", token))
     return output

@@ -83,7 +83,7 @@ def _measure_depth(operator_types: list[TokenType]) -> int:
     return max_depth
 
 
-def _check_structure(tokens: list[Token]) -> None:
+def check_structure(tokens: list[Token]) -> None:
     check_limit("the statement's token count", len(tokens), MAX_TOKEN_COUNT)
     token_types = [token.token_type for token in tokens]
     operator_types = [token_type for token_type in token_types if token_type not in _OPERAND_TYPES]
@@ -101,6 +101,12 @@ def _check_structure(tokens: list[Token]) -> None:
 
 def tokenize_statement(text: str) -> list[Token]:
     """Return the tokens of exactly one statement, without trailing semicolons."""
+    check_structure(tokens := tokenize_text(text))
+    return tokens
+
+
+def tokenize_text(text: str) -> list[Token]:
+    """The caller must apply `check_structure` to the tokens that it parses."""
     check_limit("the SQL text's length", len(text), MAX_SQL_LENGTH)
     if "\0" in text or not (text.isascii() or text.encode(errors="replace").decode() == text):
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "the SQL text contains a NUL character or invalid Unicode")
@@ -117,7 +123,6 @@ def tokenize_statement(text: str) -> list[Token]:
         tokens.pop()
     if not tokens:
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "the SQL text contains no statement")
-    _check_structure(tokens)
     return tokens
 
 

@@ -50,7 +50,7 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.fixed_point import remove_decimals
-from draftmark.sql.planning.grouping import resolve_time_key
+from draftmark.sql.planning.grouping import KeyCase, resolve_time_key
 from draftmark.sql.planning.lookups import (
     build_membership,
     find_sole_lookup,
@@ -95,6 +95,8 @@ class Prerequisites:
     tables: Mapping[int, LookupTable] = field(default_factory=dict)  # By subquery index.
     # For each time column, the sorted starts of the UTC days that may hold a row.
     occupied_days: dict[str, np.ndarray] = field(default_factory=dict)
+    # For each key case with a mapping, the cases that replace it.
+    merged_cases: dict[KeyCase, tuple[KeyCase, ...]] = field(default_factory=dict)
     # A condition whose prerequisites are missing becomes ALL_ROWS. Such a predicate must not be executed.
     is_validation: bool = False
 

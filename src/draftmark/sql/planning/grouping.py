@@ -33,8 +33,10 @@ from draftmark.sql.binding.operators import (
     build_or,
 )
 from draftmark.sql.evaluation.evaluator import evaluate_expression
-from draftmark.sql.evaluation.frames import Frame
+from draftmark.sql.evaluation.frame_types import conform_array
+from draftmark.sql.evaluation.frames import Frame, build_exact_interval
 from draftmark.sql.evaluation.row_expressions import encode_expression
+from draftmark.sql.evaluation.templates import parse_time_template
 from draftmark.sql.evaluation.time_buckets import get_grid
 from draftmark.sql.evaluation.vectors import list_values, require_exact
 from draftmark.sql.expressions import (
@@ -54,6 +56,7 @@ from draftmark.sql.expressions import (
     create_call,
     describe_expression,
     find_calls,
+    replace_nodes,
     walk_expression,
 )
 from draftmark.sql.planning.computed_keys import plan_computed_key
@@ -65,11 +68,22 @@ _MAX_TIME_STEP_COUNT = 12
 
 
 class KeyCase(NamedTuple):
-    """Where `condition` is true, the group's value is `value`: a constant, or a function of `key`'s label in Slot 0."""
+    """Where `condition` is true, the group's value is `value`: a constant, or a function of `key`'s label in Slot 0.
+
+    With a `mapping`, that is only a placeholder, which `merge_key_case` replaces once the labels are known.
+    """
 
     condition: Expression
     key: GroupKey | None
     value: Expression
+    mapping: "KeyMapping | None" = None
+
+
+class KeyMapping(NamedTuple):
+    """A text function that may give several labels of a key one value, such as left(lane, 3)."""
+
+    operand: Expression  # Over a row.
+    label_operand: Expression  # The same as a function of the label.
 
 
 def _build_key_error(expression: Expression) -> DraftmarkError:
@@ -208,6 +222,10 @@ def _has_integer_steps(key: GroupKey, value: Expression) -> bool:
     return is_integer and not other_terms and (slope * step).denominator == form.constant.denominator == 1
 
 
+def _is_bucket(expression: Expression) -> bool:
+    return type(expression) is Call and expression.name == "bucket"
+
+
 def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
     """Return whether `call` keeps the groups apart when `value` is its only argument that is not constant.
 
@@ -220,6 +238,8 @@ def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
         return False
     if call.name == "bucket":
         return is_calendar and call.parameter == TimeBucketKey("", "day")
+    if call.name == "format_time":
+        return parse_time_template(call.parameter).is_injective and _is_bucket(call.arguments[0])
     if call.name == "add_months":
         return isinstance(key, TimeBucketKey) and key.unit in ("month", "quarter", "year")
     if call.name == "convert_zone":
@@ -298,10 +318,45 @@ def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call
     return (KeyCase(condition, ComputedKey(columns[0], encode_expression(labels), is_increasing=False), value),)
 
 
+def _plan_mapped_key(condition: Expression, expression: Expression) -> KeyCase | None:
+    """Return None unless `expression` is a function, by way of texts, of one simpler key."""
+    nodes = list(walk_expression(expression))
+    if len(collect_column_names(expression)) != 1 or all(node.type is not SqlType.TEXT for node in nodes):
+        return None
+    column = next(node for node in nodes if type(node) is TableColumn)
+    candidates = (node for node in nodes if node is not expression and collect_column_names(node))
+    for operand in (column,) if column.type is SqlType.TEXT else candidates:
+        with suppress(DraftmarkError):
+            key, label_operand = _resolve_key(operand)
+            value = replace_nodes(expression, {operand: label_operand}.get)
+            if not collect_column_names(value):
+                return KeyCase(condition, key, value, KeyMapping(operand, label_operand))
+    return None
+
+
+def merge_key_case(case: KeyCase, labels: pa.Array) -> tuple[KeyCase, ...]:
+    """Resolve the mapping of `case`. `labels` has those of its key that the query's rows may have."""
+    assert case.mapping is not None
+    label_type = next(node.type for node in walk_expression(case.value) if type(node) is Slot)
+    labels = conform_array(labels.drop_null(), label_type)
+    frame = Frame([build_exact_interval(labels)], len(labels))
+    operands, values = (evaluate_expression(each, frame).estimate for each in (case.mapping.label_operand, case.value))
+    if len(values.unique()) == len(values):
+        return (case._replace(mapping=None),)
+    _, indices = encode_groups([operands], len(operands))
+    lookup = build_lookup((case.mapping.operand,), [operands.take(indices), values.take(indices)], case.value.type)
+    return _plan_joined_key(case.condition, lookup, lookup)
+
+
 def _plan_variable_key(condition: Expression, expression: Expression) -> tuple[KeyCase, ...]:
     if type(expression) is Call and (lookup := find_sole_lookup(expression)):
         return _plan_joined_key(condition, expression, lookup)
-    key, value = _resolve_key(expression)
+    try:
+        key, value = _resolve_key(expression)
+    except DraftmarkError:
+        if find_calls(expression, "lookup") or (case := _plan_mapped_key(condition, expression)) is None:
+            raise
+        return (case,)
     if any(map(_may_collide, walk_expression(value))):
         label = next(node for node in walk_expression(value) if type(node) is Slot)
         value = create_call("require_distinct", (value, label), value.type)

@@ -81,11 +81,21 @@ class AggregateScan:
         # These run as they are if the scan has no prerequisites. Otherwise, compiling them validates the filters.
         self.static_aggregations = self.compile_aggregations(Prerequisites(is_validation=True))
 
+    def resolve_key_cases(self, prerequisites: Prerequisites) -> tuple[tuple[KeyCase, ...], ...]:
+        if not prerequisites.tables:
+            return self.key_cases
+        return tuple(plan_key_cases(prerequisites.resolve_expression(key)) for key in self.keys)
+
     def compile_aggregations(self, prerequisites: Prerequisites) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
         """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""
-        key_cases, condition = self.key_cases, prerequisites.resolve_expression(self.rows.condition)
-        if prerequisites.tables:
-            key_cases = tuple(plan_key_cases(prerequisites.resolve_expression(key)) for key in self.keys)
+        key_cases, condition = (
+            self.resolve_key_cases(prerequisites),
+            prerequisites.resolve_expression(self.rows.condition),
+        )
+        if merged := prerequisites.merged_cases:
+            key_cases = tuple(
+                tuple(each for case in cases for each in merged.get(case, (case,))) for cases in key_cases
+            )
         check_limit("the number of CASE branches in GROUP BY", prod(map(len, key_cases)), MAX_BRANCH_COUNT)
         compiler = FilterCompiler(prerequisites, self.rows.has_subqueries)
         measures = tuple([_compile_measure(request, compiler, prerequisites) for request in self.measures])
@@ -119,6 +129,28 @@ class PreviewScan:
     column_types: tuple[SqlType, ...]
     limit: int
     sort_keys: tuple[SortKey, ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        return frozenset()
+
+
+@dataclass(frozen=True)
+class ListedRows:
+    """Produces the rows of a VALUES list."""
+
+    columns: tuple[tuple[Expression, ...], ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        return frozenset()
+
+
+@dataclass(frozen=True)
+class Series:
+    """Produces the values of generate_series(). `successor` computes the value after the one in Slot 0."""
+
+    start: Expression
+    stop: Expression
+    successor: Expression
 
     def get_column_measures(self, index: int) -> frozenset[MeasureId]:
         return frozenset()
@@ -183,9 +215,13 @@ class Subquery:
     key_count: int
     # It has a LIMIT and the query groups by its keys, so it decides only which groups are listed, as LIMIT does.
     is_series_limit: bool
+    # A LEFT JOIN reads only its estimates, so a row that may not exist just makes them possibly NULL.
+    allows_uncertain_rows: bool = False
 
 
-StageSource: TypeAlias = "AggregateScan | PreviewScan | Regroup | Concatenation | WindowScan | Stage | None"
+StageSource: TypeAlias = (
+    "AggregateScan | PreviewScan | ListedRows | Series | Regroup | Concatenation | WindowScan | Stage | None"
+)
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import lru_cache, partial
-from typing import Any
 
 import pyarrow as pa
 
@@ -21,19 +20,21 @@ from draftmark.sql.expressions import (
     Call,
     Constant,
     Expression,
-    Slot,
     SqlType,
     SubqueryOutput,
     TableColumn,
     build_invalid_error,
     create_call,
-    get_scale,
+    find_calls,
 )
 from draftmark.sql.parsing.query_syntax import MAX_QUERY_COUNT
-from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, QueryTemplate, Select
+from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, InsertTarget, QueryTemplate, Select
 from draftmark.sql.parsing.syntax import Join, Literal, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.planning.assignments import assign_outputs
 from draftmark.sql.planning.distinct_subqueries import inline_distinct_subquery
+from draftmark.sql.planning.generated_rows import build_series_stage, build_values_stage, create_common_slot
+from draftmark.sql.planning.merged_keys import build_merged_stage, is_merged_key
 from draftmark.sql.planning.plan import (
     MAX_JOINED_ROW_COUNT,
     AggregateScan,
@@ -46,6 +47,7 @@ from draftmark.sql.planning.plan import (
 from draftmark.sql.planning.relations import SINGLE_ROW_KEYS, LookupSource, Relation, join_relations, unify_keys
 from draftmark.sql.planning.rewrites import split_branches
 from draftmark.sql.planning.stages import (
+    MAX_PREVIEW_ROW_COUNT,
     build_aggregate_stage,
     build_grouping_sets_stage,
     build_plain_stage,
@@ -56,8 +58,6 @@ from draftmark.sql.planning.stages import (
 from draftmark.sql.time_zones import normalize_time_zone
 
 __all__ = ["SelectPlan", "plan_select"]
-
-MAX_PREVIEW_ROW_COUNT = 100_000
 
 _MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
 _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
@@ -90,6 +90,13 @@ def _is_untyped_output(query: Query, select: BoundSelect, index: int) -> bool:
     return type(node) is Literal and isinstance(node.value, str | None)
 
 
+def _reads_only_estimates(reader: BoundSelect, subquery_index: int) -> bool:
+    """Return whether every value that `reader` takes from a subquery has bounds."""
+    expressions = (*reader.outputs, reader.where, reader.having, *(key.expression for key in reader.sort_keys))
+    lookups = [call for each in (*expressions, *(reader.group_by or ())) for call in find_calls(each, "lookup")]
+    return all(call.parameter.measures for call in lookups if call.parameter.subquery_index == subquery_index)
+
+
 class _Planner:
     def __init__(self, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool) -> None:
         """The first of `schemas` is that of the main table."""
@@ -104,14 +111,8 @@ class _Planner:
         check_limit("the number of subqueries", self._query_count, MAX_QUERY_COUNT)
         return self._query_count
 
-    def bind_query(self, query: Query) -> tuple[BoundSelect, Relation]:
-        """The result's `where` includes the condition of the relation, whose `subqueries` include those of `query`."""
-        self._count_query()
-        query = inline_distinct_subquery(query)
-        relation = self._plan_source(query.source)
-        for join in query.joins:
-            relation = self._plan_join(relation, join)
-        sources: list[LookupSource] = []
+    def _create_binder(self, scope: Sequence[ScopeColumn], sources: list[LookupSource]) -> Binder:
+        """Return a binder that appends the subqueries of its expressions to `sources`."""
         expressions: dict[tuple[str, Expression | None], Expression] = {}
 
         def plan_subquery(subquery: Query, operand: Expression | None) -> Expression:
@@ -122,7 +123,17 @@ class _Planner:
                 sources.append(source)
             return expressions[key]
 
-        select = bind_select(query, Binder(relation.scope, self._clock, plan_subquery))
+        return Binder(scope, self._clock, plan_subquery)
+
+    def bind_query(self, query: Query) -> tuple[BoundSelect, Relation]:
+        """The result's `where` includes the condition of the relation, whose `subqueries` include those of `query`."""
+        self._count_query()
+        query = inline_distinct_subquery(query)
+        relation = self._plan_source(query.source)
+        for join in query.joins:
+            relation = self._plan_join(relation, join)
+        sources: list[LookupSource] = []
+        select = bind_select(query, self._create_binder(relation.scope, sources))
         if relation.condition is not TRUE:
             select = replace(select, where=build_and(relation.condition, select.where))
         if relation.sort_keys and not select.sort_keys and select.group_by is None:
@@ -130,7 +141,11 @@ class _Planner:
         return select, relation._replace(subqueries=(*relation.subqueries, *sources)) if sources else relation
 
     def build_stage(
-        self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int = MAX_PREVIEW_ROW_COUNT
+        self,
+        select: BoundSelect,
+        relation: Relation,
+        is_subquery: bool,
+        max_row_count: int | None = MAX_PREVIEW_ROW_COUNT,
     ) -> Stage:
         is_subquery = is_subquery or select.has_windows
         if select.grouping_sets:
@@ -140,23 +155,29 @@ class _Planner:
         if select.has_windows:
             stage = split_window_stage(stage)
         if relation.subqueries:
-            stage = replace(stage, subqueries=tuple(self._build_subquery(item, select) for item in relation.subqueries))
+            reads_stage = isinstance(relation.source, Stage)
+            subqueries = tuple(self._build_subquery(item, select, reads_stage) for item in relation.subqueries)
+            stage = replace(stage, subqueries=subqueries)
         return stage
 
-    def _build_operator(self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int) -> Stage:
+    def _build_operator(
+        self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int | None
+    ) -> Stage:
         source = relation.source
         if not isinstance(source, TableSchema):
             return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
         rows = TableRows(select.where, None if source is self._schemas[0] else source.name, bool(relation.subqueries))
         if select.group_by is None:
             return build_preview_stage(select, rows, _get_stored_values(source.columns[0]), max_row_count)
+        if any(map(is_merged_key, select.group_by)):
+            return build_merged_stage(select, lambda inner: self._build_operator(inner, relation, True, 0))
         stage = build_aggregate_stage(select, rows, is_subquery, self._is_exact)
         assert isinstance(stage.source, AggregateScan)
         if rows.table_name is None:
             self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
         return stage
 
-    def _build_subquery(self, source: LookupSource, reader: BoundSelect) -> Subquery:
+    def _build_subquery(self, source: LookupSource, reader: BoundSelect, reads_stage: bool) -> Subquery:
         relation, outputs = source.relation, tuple(source.outputs)
         select = BoundSelect((), outputs, relation.condition)
         if isinstance(relation.source, TableSchema):  # One row beyond the limit shows that it is exceeded.
@@ -169,11 +190,38 @@ class _Planner:
             group_values = {value for key in reader.group_by or () for _, value in [(TRUE, key), *split_branches(key)]}
             is_series_limit = group_values.issuperset(source.outer_keys)
         is_keyed = source.outer_keys is not SINGLE_ROW_KEYS
-        return Subquery(source.index, source.kind, stage, len(source.outer_keys), is_series_limit and is_keyed)
+        is_optional = source.is_left_join and reads_stage and _reads_only_estimates(reader, source.index)
+        key_count = len(source.outer_keys)
+        return Subquery(source.index, source.kind, stage, key_count, is_series_limit and is_keyed, is_optional)
 
     def _plan_source(self, source: Source | None) -> Relation:
         if source is None:
             return Relation([], None)
+        relation = self._plan_generated_rows(source) if source.rows or source.series else self._plan_relation(source)
+        if source.column_indices is not None:
+            relation = relation._replace(scope=[relation.scope[index] for index in source.column_indices])
+        if not (names := source.column_names):
+            return relation
+        if len(names) > len(relation.scope):
+            message = f'"{source.alias}" has {len(relation.scope)} columns, but {len(names)} column names are specified'
+            raise build_invalid_error(message)
+        renamed = [column._replace(name=name) for column, name in zip(relation.scope, names, strict=False)]
+        return relation._replace(scope=[*renamed, *relation.scope[len(names) :]])
+
+    def _plan_generated_rows(self, source: Source) -> Relation:
+        sources: list[LookupSource] = []
+        binder, time_zone = self._create_binder([], sources), self._clock.time_zone
+        if source.series:
+            arguments = [binder.bind_scalar(node, "generate_series()") for node in source.series.arguments]
+            stage = build_series_stage(arguments, time_zone)
+        else:
+            rows = [[binder.bind_scalar(node, "VALUES") for node in row] for row in source.rows]
+            stage = build_values_stage(rows, time_zone)
+        subqueries = tuple(self._build_subquery(item, BoundSelect((), ()), False) for item in sources)
+        scope = [ScopeColumn(source.alias, *column) for column in zip(stage.names, stage.outputs, strict=True)]
+        return Relation(scope, replace(stage, subqueries=subqueries))
+
+    def _plan_relation(self, source: Source) -> Relation:
         if not source.queries:
             schema = next((item for item in self._schemas[1:] if item.name == source.table_name), self._schemas[0])
             return Relation(_build_table_scope(schema, source.alias), schema)
@@ -188,10 +236,7 @@ class _Planner:
             self.build_stage(replace(item, outputs=outputs), item_relation, is_subquery=True)
             for item, outputs, item_relation in zip(selects, zip(*columns, strict=True), relations, strict=True)
         )
-        slots = []
-        for index, outputs in enumerate(columns):
-            scales: list[Any] = list(map(get_scale, outputs))
-            slots.append(Slot(index, outputs[0].type, None if None in scales else max(scales)))
+        slots = [create_common_slot(index, outputs) for index, outputs in enumerate(columns)]
         union = Stage(Concatenation(stages), tuple(slots), is_grouped=any(stage.is_grouped for stage in stages))
         scope = [ScopeColumn(source.alias, *column) for column in zip(select.names, slots, strict=True)]
         return Relation(scope, stages[0] if len(stages) == 1 else union)
@@ -252,14 +297,14 @@ def plan_select(
         if plan is not None:
             binder = Binder(_build_table_scope(schema, query.source.alias), clock)
             return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
-    return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact)
+    return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact, statement.target)
 
 
 @lru_cache(MAX_TEMPLATE_COUNT)
 def _plan_template(template: QueryTemplate, schema: TableSchema, time_zone: str, is_exact: bool) -> SelectPlan | None:
     """Return the plan if it is small, aggregates the table directly and does not depend on the current time."""
     query = template.query
-    if query.source is None or query.source.queries or query.joins:
+    if query.source is None or query.source.table_name is None or query.source.column_names or query.joins:
         return None
     try:
         plan = _plan_query(query, [schema], Clock(0, time_zone), is_exact)
@@ -274,10 +319,13 @@ def _plan_template(template: QueryTemplate, schema: TableSchema, time_zone: str,
     return plan if size <= _MAX_TEMPLATE_PLAN_SIZE else None
 
 
-def _plan_query(query: Query, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool) -> SelectPlan:
+def _plan_query(
+    query: Query, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool, target: InsertTarget | None = None
+) -> SelectPlan:
     planner = _Planner(schemas, clock, is_exact)
     select, relation = planner.bind_query(query)
-    stage = planner.build_stage(select, relation, is_subquery=False)
+    select = select if target is None else assign_outputs(select, target, clock)
+    stage = planner.build_stage(select, relation, is_subquery=False, max_row_count=None)
     has_bounds = tuple(map(bool, stage.output_measures))
     fields: list[pa.Field] = []
     bound_indices: list[int] = []

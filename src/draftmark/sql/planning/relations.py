@@ -50,11 +50,12 @@ class LookupSource:
         relation: Relation,
         keys: tuple[Expression, ...] = SINGLE_ROW_KEYS,
         outer_keys: tuple[Expression, ...] = SINGLE_ROW_KEYS,
+        is_left_join: bool = False,
     ) -> None:
         if any(key.type is SqlType.INTERVAL for key in keys):
             raise build_unsupported_error("an interval as a join key")
         self.index, self.kind, self.relation, self.outer_keys = index, kind, relation, outer_keys
-        self.outputs = list(keys)
+        self.outputs, self.is_left_join = list(keys), is_left_join
 
     def build_lookup(self, value: Expression) -> Expression:
         """Convert an expression over `relation` to one over the outer query's rows."""
@@ -113,7 +114,7 @@ def join_relations(
         raise build_unsupported_error("a JOIN of a table without an equality of columns in ON or USING")
     pairs = [unify_keys(outer_key, key, time_zone) for outer_key, key in pairs]
     outer_keys, keys = zip(*pairs, strict=True) if pairs else (SINGLE_ROW_KEYS, SINGLE_ROW_KEYS)
-    source = LookupSource(index, "join", inner, keys, outer_keys)
+    source = LookupSource(index, "join", inner, keys, outer_keys, join.is_left)
     has_row = build_is_true(source.build_lookup(TRUE))
 
     def build_column(get_value: Callable[[], Expression], condition: Expression) -> Expression:

@@ -40,6 +40,10 @@ from draftmark.sql.planning.plan import (
     collect_slot_indices,
 )
 
+MAX_PREVIEW_ROW_COUNT = 100_000
+
+_UNLIMITED_ROW_COUNT = 2**62
+
 
 def _drop_dependent_keys(keys: tuple[Expression, ...]) -> tuple[Expression, ...]:
     """Drop keys that are functions of plain column keys, as in GROUP BY lane, lower(lane)."""
@@ -211,14 +215,28 @@ def build_plain_stage(select: BoundSelect, source: Stage | None) -> Stage:
     )
 
 
-def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: TableColumn, max_row_count: int) -> Stage:
-    """`default_column` is read if no output needs a column, since a table without columns has no rows."""
+def is_export(stage: Stage) -> bool:
+    """Return whether `stage` selects plain rows that may be too many to hold."""
+    return isinstance(stage.source, PreviewScan) and stage.source.limit == _UNLIMITED_ROW_COUNT
+
+
+def build_preview_stage(
+    select: BoundSelect, rows: TableRows, default_column: TableColumn, max_row_count: int | None
+) -> Stage:
+    """`default_column` is read if no output needs a column, since a table without columns has no rows.
+
+    `max_row_count` is None for the outermost query, whose rows can be streamed.
+    """
     if select.has_windows:
         raise build_unsupported_error("a window function over a table's rows", "apply it to aggregates")
     limit = 0 if rows.condition == FALSE else select.limit
-    if limit is None:
-        raise build_unsupported_error("selecting rows without an aggregate or LIMIT", "add LIMIT n for a preview")
-    check_limit("the row count of a preview", limit + select.offset, max_row_count)
+    row_count = _UNLIMITED_ROW_COUNT if limit is None else limit and limit + select.offset
+    if max_row_count is not None:
+        if limit is None:
+            raise build_unsupported_error("a UNION of plain rows without LIMIT", "add LIMIT n to each of its queries")
+        check_limit("the row count of a preview", row_count, max_row_count)
+    elif row_count > MAX_PREVIEW_ROW_COUNT:
+        row_count = _UNLIMITED_ROW_COUNT
     FilterCompiler(Prerequisites(is_validation=True), rows.has_subqueries).compile_condition(rows.condition)
     slots: dict[TableColumn, Slot] = {}
 
@@ -230,5 +248,6 @@ def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: Ta
         replace_nodes(key.expression, get_replacement)
     columns = list(slots) or [default_column]
     names, types = tuple(column.name for column in columns), tuple(column.type for column in columns)
-    scan = PreviewScan(rows, names, types, limit and limit + select.offset, select.sort_keys)
-    return Stage(scan, outputs, select.names, offset=select.offset)
+    scan = PreviewScan(rows, names, types, row_count, select.sort_keys)
+    stage = Stage(scan, outputs, select.names, offset=select.offset)
+    return replace(stage, limit=limit) if is_export(stage) else stage

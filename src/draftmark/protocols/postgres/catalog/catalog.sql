@@ -4,6 +4,8 @@
 CREATE VIEW user_relations AS SELECT unnest(getvariable('relations'), max_depth := 2);
 CREATE MACRO lookup_oid(items, key) AS items[list_position(list_transform(items, lambda item__: item__.oid), key)];
 CREATE MACRO lookup_name(items, key) AS items[list_position(list_transform(items, lambda item__: item__.name), key)];
+CREATE VIEW user_tables AS SELECT * FROM user_relations WHERE definition IS NULL;
+CREATE VIEW user_views AS SELECT * FROM user_relations WHERE definition IS NOT NULL;
 CREATE VIEW user_columns AS
 SELECT r.oid AS relation_oid, r.name AS relation_name, unnest(r.columns, max_depth := 2) FROM user_relations r;
 
@@ -14,9 +16,6 @@ CREATE TABLE pg_constraint (
   convalidated BOOLEAN, conrelid BIGINT, contypid BIGINT, conindid BIGINT, conparentid BIGINT, confrelid BIGINT,
   confupdtype TEXT, confdeltype TEXT, confmatchtype TEXT, conislocal BOOLEAN, coninhcount INTEGER,
   connoinherit BOOLEAN, conkey SMALLINT[], confkey SMALLINT[], conbin TEXT);
-CREATE TABLE pg_depend (
-  classid BIGINT, objid BIGINT, objsubid INTEGER, refclassid BIGINT, refobjid BIGINT, refobjsubid INTEGER,
-  deptype TEXT);
 CREATE TABLE pg_description (objoid BIGINT, classoid BIGINT, objsubid INTEGER, description TEXT);
 CREATE TABLE pg_shdescription (objoid BIGINT, classoid BIGINT, description TEXT);
 CREATE TABLE pg_enum (oid BIGINT, enumtypid BIGINT, enumsortorder REAL, enumlabel TEXT);
@@ -46,7 +45,6 @@ CREATE TABLE pg_publication (oid BIGINT, pubname TEXT, pubowner BIGINT, puballta
 CREATE TABLE pg_publication_namespace (oid BIGINT, pnpubid BIGINT, pnnspid BIGINT);
 CREATE TABLE pg_publication_rel (oid BIGINT, prpubid BIGINT, prrelid BIGINT, prqual TEXT, prattrs SMALLINT[]);
 CREATE TABLE pg_range (rngtypid BIGINT, rngsubtype BIGINT, rngmultitypid BIGINT, rngcollation BIGINT);
-CREATE TABLE pg_rewrite (oid BIGINT, rulename TEXT, ev_class BIGINT, ev_type TEXT, ev_enabled TEXT);
 CREATE TABLE pg_sequence (
   seqrelid BIGINT, seqtypid BIGINT, seqstart BIGINT, seqincrement BIGINT, seqmax BIGINT, seqmin BIGINT,
   seqcache BIGINT, seqcycle BOOLEAN);
@@ -56,7 +54,6 @@ CREATE TABLE pg_statistic_ext (
 CREATE TABLE pg_trigger (
   oid BIGINT, tgrelid BIGINT, tgparentid BIGINT, tgname TEXT, tgfoid BIGINT, tgtype SMALLINT, tgenabled TEXT,
   tgisinternal BOOLEAN, tgconstraint BIGINT);
-CREATE TABLE pg_views (schemaname TEXT, viewname TEXT, viewowner TEXT, definition TEXT);
 
 CREATE TABLE pg_namespace AS
 SELECT oid::BIGINT AS oid, nspname, 10::BIGINT AS nspowner, NULL::TEXT[] AS nspacl
@@ -82,7 +79,8 @@ CREATE VIEW pg_class AS
 SELECT oid, name AS relname, 2200::BIGINT AS relnamespace, 0::BIGINT AS reltype, 0::BIGINT AS reloftype,
   10::BIGINT AS relowner, 2::BIGINT AS relam, oid AS relfilenode, 0::BIGINT AS reltablespace, 0 AS relpages,
   -1::REAL AS reltuples, 0::BIGINT AS reltoastrelid, false AS relhasindex, false AS relisshared,
-  'p' AS relpersistence, 'r' AS relkind, len(columns)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
+  'p' AS relpersistence, if(definition IS NULL, 'r', 'v') AS relkind,
+  len(columns)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
   NULL::TEXT[] AS relacl, NULL::TEXT[] AS reloptions, NULL::TEXT AS relpartbound, 1259::BIGINT AS tableoid
@@ -98,9 +96,18 @@ FROM user_columns;
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'draftmark' AS tableowner, NULL::TEXT AS tablespace,
   false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
-FROM user_relations;
+FROM user_tables;
+CREATE VIEW pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, 'draftmark' AS viewowner, definition FROM user_views;
+-- A view's rule has the OID of the view, and depends on the relations that it reads.
+CREATE VIEW pg_rewrite AS
+SELECT oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled FROM user_views;
+CREATE VIEW pg_depend AS
+SELECT 2618::BIGINT AS classid, oid AS objid, 0 AS objsubid, 1259::BIGINT AS refclassid, refobjid, 0 AS refobjsubid,
+  if(refobjid = oid, 'i', 'n') AS deptype
+FROM (SELECT oid, unnest(list_append(input_oids, oid)) AS refobjid FROM user_views);
 CREATE VIEW pg_stat_user_tables AS
-SELECT oid AS relid, 'public' AS schemaname, name AS relname, NULL::BIGINT AS n_live_tup FROM user_relations;
+SELECT oid AS relid, 'public' AS schemaname, name AS relname, NULL::BIGINT AS n_live_tup FROM user_tables;
 CREATE VIEW pg_database AS
 SELECT 5::BIGINT AS oid, getvariable('session').datname AS datname, 10::BIGINT AS datdba, 6 AS encoding,
   'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
@@ -190,9 +197,10 @@ CREATE MACRO pg__pg_type_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_collation_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_relation_is_publishable(object_oid) AS false;
 CREATE MACRO pg__pg_advisory_unlock_all() AS '';
+CREATE MACRO pg__pg_get_viewdef(a, b := NULL) AS lookup_oid(getvariable('relations'), pg__regclass_oid(a)).definition;
 CREATE MACRO pg__pg_size_pretty(size_bytes) AS format_bytes(size_bytes::BIGINT);
 
--- No statement of this protocol writes rows. A table without any grant looks like one that does not exist.
+-- Only the privilege to read is reported. A table without any grant looks like one that does not exist.
 CREATE MACRO is_read_privilege(privilege) AS regexp_matches(privilege, '(?i)select|usage|connect');
 CREATE MACRO can_read_relation(value) AS coalesce(
   lookup_oid(getvariable('relations'), coalesce(try_cast(value AS BIGINT), pg__to_regclass(value::TEXT))).is_readable,
@@ -208,14 +216,13 @@ CREATE MACRO pg__has_any_column_privilege(a, p) AS pg__has_table_privilege(a, p)
 CREATE MACRO pg__has_column_privilege(a, b, p) AS pg__has_table_privilege(a, p),
   (a, b, c, p) AS pg__has_table_privilege(a, b, p);
 
--- There are no comments, defaults, constraints, indexes, views or sequences to describe, and sizes are unknown.
+-- There are no comments, defaults, constraints, indexes or sequences to describe, and sizes are unknown.
 CREATE MACRO pg__obj_description(a, b := NULL) AS NULL::TEXT;
 CREATE MACRO pg__shobj_description(a, b) AS NULL::TEXT;
 CREATE MACRO pg__col_description(a, b) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_expr(a, b, c := NULL) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_constraintdef(a, b := NULL) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_indexdef(a, b := NULL, c := NULL) AS NULL::TEXT;
-CREATE MACRO pg__pg_get_viewdef(a, b := NULL) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_partkeydef(a) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_serial_sequence(a, b) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_statisticsobjdef_columns(a) AS NULL::TEXT;
@@ -232,7 +239,8 @@ CREATE VIEW "information_schema.schemata" AS
 SELECT pg__current_database() AS catalog_name, nspname AS schema_name, 'draftmark' AS schema_owner FROM pg_namespace;
 CREATE VIEW "information_schema.tables" AS
 SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
-  'BASE TABLE' AS table_type, 'NO' AS is_insertable_into, 'NO' AS is_typed
+  if(definition IS NULL, 'BASE TABLE', 'VIEW') AS table_type,
+  if(definition IS NULL, 'YES', 'NO') AS is_insertable_into, 'NO' AS is_typed
 FROM user_relations;
 CREATE VIEW "information_schema.columns" AS
 SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, relation_name AS table_name,
@@ -249,7 +257,10 @@ SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, relati
   lookup_oid(getvariable('types'), type).name AS udt_name, 'NO' AS is_identity, NULL::TEXT AS identity_generation,
   'NEVER' AS is_generated, NULL::TEXT AS generation_expression, 'NO' AS is_updatable
 FROM user_columns;
-CREATE TABLE "information_schema.views" (table_catalog TEXT, table_schema TEXT, table_name TEXT, view_definition TEXT);
+CREATE VIEW "information_schema.views" AS
+SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+  definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM user_views;
 CREATE TABLE "information_schema.table_constraints" (
   constraint_catalog TEXT, constraint_schema TEXT, constraint_name TEXT, table_catalog TEXT, table_schema TEXT,
   table_name TEXT, constraint_type TEXT, is_deferrable TEXT, initially_deferred TEXT);

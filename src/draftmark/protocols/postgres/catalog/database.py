@@ -29,6 +29,7 @@ _VARIABLE_TYPES = {
     "types": '[{"oid": "BIGINT", "name": "TEXT", "sql_name": "TEXT", "size": "SMALLINT", "category": "TEXT", '
     '"element": "BIGINT", "array_oid": "BIGINT"}]',
     "relations": '[{"oid": "BIGINT", "name": "TEXT", "is_readable": "BOOLEAN", '
+    '"definition": "TEXT", "input_oids": ["BIGINT"], '
     '"columns": [{"name": "TEXT", "number": "SMALLINT", "type": "BIGINT", "modifier": "INTEGER", '
     '"not_null": "BOOLEAN"}]}]',
     "settings": '[{"name": "TEXT", "setting": "TEXT"}]',

@@ -13,6 +13,7 @@ from draftmark.access import Grants
 from draftmark.protocols.postgres.errors import SqlState
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, Oid, ResultColumn, get_column_oid
 from draftmark.schema import TableSchema
+from draftmark.sql.views import ViewDefinition
 
 QUERY_TIMEOUT_S = 5
 
@@ -60,10 +61,14 @@ def encode_frame(message: CatalogRequest | CatalogResponse) -> bytes:
     return len(body).to_bytes(4) + body
 
 
-def describe_tables(tables: Sequence[TableSchema], grants: Grants | None) -> list[dict[str, Any]]:
-    """A table's OID derives from its id, so that it is the same on every gateway and after other tables are dropped."""
+def describe_relations(
+    tables: Sequence[TableSchema], views: Sequence[ViewDefinition], grants: Grants | None
+) -> list[dict[str, Any]]:
+    """An OID derives from the relation's id, so that it is the same on every gateway and after others are dropped."""
     relations: dict[int, dict[str, Any]] = {}
-    for table in sorted(tables, key=lambda table: table.name):
+    oids_by_id, views_by_id = {}, {view.view_id: view for view in views}
+    schemas = [*tables, *(TableSchema(view.name, view.columns, view.view_id) for view in views)]
+    for table in sorted(schemas, key=lambda table: table.name):
         oid = _FIRST_USER_OID + zlib.crc32(f"{table.name}/{table.table_id}".encode()) % 2**30
         while oid in relations:
             oid += 1
@@ -79,4 +84,8 @@ def describe_tables(tables: Sequence[TableSchema], grants: Grants | None) -> lis
         ]
         is_readable = grants is None or (table.table_id, "SELECT") in grants  # None: the role needs no grants.
         relations[oid] = {"oid": oid, "name": table.name, "is_readable": is_readable, "columns": columns}
+        oids_by_id[table.table_id] = oid
+    for view_id, view in views_by_id.items():
+        input_oids = [oids_by_id[each.relation_id] for each in view.bindings if each.relation_id in oids_by_id]
+        relations[oids_by_id[view_id]] |= {"is_readable": True, "definition": view.sql, "input_oids": input_oids}
     return list(relations.values())

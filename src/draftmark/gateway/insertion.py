@@ -1,0 +1,213 @@
+"""INSERT and CREATE TABLE AS. Neither stores a row twice when it fails and is sent again.
+
+An INSERT is evaluated and validated whole, and is then one batch for each table. If storing it fails, its idempotency
+key is recorded in the coordinator, and the next attempt of the same statements takes that key. CREATE TABLE AS fills
+a table that gets its name only once it is complete.
+"""
+
+import asyncio
+import hashlib
+import time
+import uuid
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from draftmark.coordinator.base import Coordinator, delete_keys
+from draftmark.coordinator.records import decode_record, encode_record, get_table_key
+from draftmark.coordinator.table_records import FAILED_INSERTS_PREFIX, plan_table_drop
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import PreparedInsert, QueryResult, StreamedResult, User
+from draftmark.gateway.catalog import Catalog
+from draftmark.gateway.ddl import change_catalog
+from draftmark.gateway.sql_views import check_name_is_free
+from draftmark.ingest.decoding.columns import convert_table
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.insert_result import InsertResult
+from draftmark.ingest.keys import check_idempotency_key
+from draftmark.query_budget import charge_bytes
+from draftmark.schema import Column, TableSchema
+from draftmark.sql.parsing.statements import CreateTable, CreateTableAs
+from draftmark.sql.parsing.table_definitions import append_column, apply_create_options
+from draftmark.sql.planning.plan import find_may_be_empty_index
+from draftmark.ticks import parse_watermark
+
+MAX_INSERT_BYTES = 192 << 20
+CREATING_NAME_PREFIX = "creating_"
+
+_BATCH_BYTES = 16 << 20
+_KEY_LIFETIME_S = 86_400  # The shards remember a key at least this long.
+_RETRY_DELAY_S = 0.2
+_CLEANUP_TIMEOUT_S = 10.0
+
+InsertRows = Callable[[TableSchema, pa.Table, str | None, User], Awaitable[InsertResult]]
+
+
+class _FailedInsert(msgspec.Struct, frozen=True):
+    idempotency_key: str
+    start_time_s: float  # Of the first attempt, since the Unix epoch.
+
+
+async def _generate_batches(result: QueryResult, max_bytes: int) -> AsyncIterator[pa.Table]:
+    """Yield the query's own outputs, in tables that end once they exceed `max_bytes`. The last may be empty."""
+    hidden_indices = {*result.bound_indices, find_may_be_empty_index(result.table.schema)}
+    indices = [index for index in range(result.table.num_columns) if index not in hidden_indices]
+    tables = [result.table.select(indices)]
+    size_bytes = tables[0].nbytes
+    while isinstance(result, StreamedResult) and (page := await anext(result.more_rows, None)) is not None:
+        if size_bytes > max_bytes:
+            yield pa.concat_tables(tables)
+            tables, size_bytes = [], 0
+        tables.append(page.select(indices))
+        size_bytes += tables[-1].nbytes
+    yield pa.concat_tables(tables)
+
+
+def _convert_rows(schema: TableSchema, rows: pa.Table, is_sorted: bool = False) -> pa.Table:
+    if is_sorted:
+        rows = rows.take(pc.sort_indices(rows, [(name, "ascending") for name in rows.column_names]))
+    return convert_table(schema.to_public(), rows, Notation())
+
+
+async def collect_insert(schema: TableSchema, result: QueryResult, sql: str, is_values: bool) -> PreparedInsert:
+    """`result` is that of the INSERT's query. Its rows are sorted, so that another attempt has the same batch."""
+    rows = await anext(_generate_batches(result, MAX_INSERT_BYTES))
+    if rows.nbytes > MAX_INSERT_BYTES:
+        message = f"the rows of one INSERT exceed {MAX_INSERT_BYTES >> 20} MiB, so none was stored"
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"{message}; insert them in ranges, or use CREATE TABLE AS")
+    charge_bytes(3 * rows.nbytes, "the inserted rows")
+    rows = await asyncio.to_thread(_convert_rows, schema, rows, not is_values)
+    return PreparedInsert(schema, rows, hashlib.sha256(sql.encode()).digest())
+
+
+class TableWriter:
+    def __init__(self, coordinator: Coordinator, catalog: Catalog, insert_rows: InsertRows) -> None:
+        self._coordinator = coordinator
+        self._catalog = catalog
+        self._insert_rows = insert_rows
+
+    async def store_inserts(
+        self, inserts: Sequence[PreparedInsert], idempotency_key: str | None, user: User, deadline: float
+    ) -> int:
+        """Return the last tick of the rows, or 0 if there are none."""
+        batches: dict[TableSchema, list[pa.Table]] = {}
+        for insert in inserts:
+            if insert.rows.num_rows:
+                batches.setdefault(insert.schema, []).append(insert.rows)
+        if not batches:
+            return 0
+        if idempotency_key is not None:
+            check_idempotency_key(idempotency_key)
+            return await self._store_batches(batches, idempotency_key, user, deadline)
+        digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)]))
+        prefix = f"{FAILED_INSERTS_PREFIX}{next(iter(batches)).table_id}/"
+        record_key = prefix + digest.hexdigest()[:32]
+        attempt = await self._take_failure(record_key) or _FailedInsert(uuid.uuid4().hex, time.time())
+        try:
+            return await self._store_batches(batches, attempt.idempotency_key, user, deadline)
+        except BaseException as error:
+            if isinstance(error, DraftmarkError) and error.code is ErrorCode.IDEMPOTENCY_CONFLICT:
+                message = "an earlier attempt of this INSERT failed and may have stored some rows, and its rows have"
+                advice = (
+                    "this attempt stored none; delete the earlier rows, since the next attempt stores all of its own"
+                )
+                raise DraftmarkError(error.code, f"{message} changed since, so {advice}") from None
+            await asyncio.shield(self._record_failure(prefix, record_key, attempt))
+            if isinstance(error, DraftmarkError) and error.retryable:
+                cause = error.message.removesuffix("; retry with the same Idempotency-Key")
+                raise DraftmarkError(
+                    error.code, f"{cause}; send the same INSERT again to store each row once"
+                ) from None
+            raise
+
+    async def _store_batches(
+        self, batches: dict[TableSchema, list[pa.Table]], idempotency_key: str, user: User, deadline: float
+    ) -> int:
+        last_tick = 0
+        for index, (schema, tables) in enumerate(batches.items()):
+            rows = tables[0] if len(tables) == 1 else await asyncio.to_thread(pa.concat_tables(tables).combine_chunks)
+            key = f"{idempotency_key}/{index}" if index else idempotency_key
+            last_tick = max(last_tick, await self._store_batch(schema, rows, key, user, deadline))
+        return last_tick
+
+    async def _store_batch(self, schema: TableSchema, rows: pa.Table, key: str, user: User, deadline: float) -> int:
+        while True:
+            try:
+                return parse_watermark((await self._insert_rows(schema, rows, key, user)).watermark)
+            except DraftmarkError as error:
+                if not error.retryable or time.monotonic() + _RETRY_DELAY_S > deadline:
+                    raise
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _take_failure(self, record_key: str) -> _FailedInsert | None:
+        """Only one of several concurrent attempts gets the record."""
+        entry = await self._coordinator.read_entry(record_key)
+        if entry is None or not await self._coordinator.commit_transaction(
+            {record_key: entry.revision}, {record_key: None}
+        ):
+            return None
+        return decode_record(entry.value, _FailedInsert)
+
+    async def _record_failure(self, prefix: str, record_key: str, attempt: _FailedInsert) -> None:
+        try:
+            await self._coordinator.commit_transaction({}, {record_key: encode_record(attempt)})
+        except DraftmarkError as error:
+            message = "the INSERT failed and may have stored some rows, which another attempt would store again"
+            raise DraftmarkError(ErrorCode.INTERNAL, f"{message}, because {error.message}") from None
+        with suppress(DraftmarkError):
+            entries, min_time_s = await self._coordinator.read_prefix(prefix), time.time() - _KEY_LIFETIME_S
+            times_s = {key: decode_record(entry.value, _FailedInsert).start_time_s for key, entry in entries.items()}
+            await delete_keys(self._coordinator, [key for key, time_s in times_s.items() if time_s < min_time_s])
+
+    async def create_table(
+        self,
+        statement: CreateTableAs,
+        columns: Sequence[Column],
+        result: QueryResult | None,
+        user: User,
+        timeout_s: float,
+    ) -> tuple[int, int]:
+        """Create a table with the rows of `result`. Return their count and their last tick."""
+        schema = TableSchema(statement.table_name, ())
+        for column in columns:
+            schema = append_column(schema, column)
+        name = CREATING_NAME_PREFIX + uuid.uuid4().hex[:16]
+        schema = replace(apply_create_options(schema, statement.options), name=name)
+        row_count = last_tick = 0
+        try:
+            await change_catalog(self._catalog, CreateTable(schema), timeout_s, user)
+            schema = await self._catalog.get_table(name, timeout_s)
+            if result is not None:
+                async for batch in _generate_batches(result, _BATCH_BYTES):
+                    if batch.num_rows:
+                        rows, deadline = (
+                            await asyncio.to_thread(_convert_rows, schema, batch),
+                            time.monotonic() + timeout_s,
+                        )
+                        last_tick = max(
+                            last_tick, await self._store_batch(schema, rows, uuid.uuid4().hex, user, deadline)
+                        )
+                        row_count += batch.num_rows
+            # Like CREATE TABLE, it only adds a name.
+            await self._catalog.commit_change(
+                partial(self._plan_rename, schema, statement.table_name), timeout_s, False
+            )
+        except BaseException:
+            with suppress(DraftmarkError):
+                await asyncio.shield(self._catalog.commit_change(partial(self._plan_drop, name), _CLEANUP_TIMEOUT_S))
+            raise
+        await self._catalog.wait_for_old_leases()
+        return row_count, last_tick
+
+    def _plan_rename(self, schema: TableSchema, name: str) -> dict[str, bytes | None]:
+        check_name_is_free(self._catalog.relations, name)
+        schema = self._catalog.get_current_schema(schema)
+        return {get_table_key(schema.name): None, get_table_key(name): encode_record(replace(schema, name=name))}
+
+    def _plan_drop(self, name: str) -> dict[str, bytes | None]:
+        return plan_table_drop(self._catalog.tables[name]) if name in self._catalog.tables else {}

@@ -1,0 +1,126 @@
+"""The catalog changes of SQL views, and who may read and change them."""
+
+import uuid
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import xxhash
+from msgspec.structs import replace
+
+from draftmark.coordinator.records import encode_record
+from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import User
+from draftmark.gateway.users import require_privilege
+from draftmark.schema import TableSchema
+from draftmark.sql.expressions import build_invalid_error
+from draftmark.sql.parsing.statements import CreateView, DropView, RenameTable, Select
+from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.views import Relations, ViewDefinition
+
+MAX_VIEW_COUNT = 1000
+
+_Writes = dict[str, bytes | None]
+
+
+class ResolvedSelect(NamedTuple):
+    select: Select  # Without views.
+    schemas: list[TableSchema]
+    view_digest: str  # Of the definitions of the views that it read, or "" if there were none.
+
+
+def resolve_select(relations: Relations, select: Select, user: User) -> ResolvedSelect:
+    names, view_digest = select.query.table_names, ""
+    if user.role == "restricted":
+        require_readable(relations, names, user)
+    if not all(map(relations.tables.__contains__, names)):
+        view_digest = xxhash.xxh3_128_hexdigest(encode_record(relations.list_inputs(names)))
+        select = relations.inline_views(select)
+    return ResolvedSelect(select, [relations.tables[name] for name in select.query.table_names], view_digest)
+
+
+def require_readable(relations: Relations, names: Iterable[str], user: User) -> None:
+    """A view needs the grants of its tables. The refusal names none of them."""
+    for name in names:
+        inputs = relations.list_inputs([name]) if name in relations else []
+        for table_id in [each.table_id for each in inputs if isinstance(each, TableSchema)] if inputs else [""]:
+            require_privilege(user, "SELECT", name, table_id)
+
+
+def list_readable_views(relations: Relations, user: User) -> list[ViewDefinition]:
+    def is_readable(view: ViewDefinition) -> bool:
+        try:
+            require_readable(relations, [view.name], user)
+        except DraftmarkError:
+            return False
+        return True
+
+    return list(filter(is_readable, relations.views.values()))
+
+
+def check_name_is_free(relations: Relations, name: str) -> None:
+    if name in relations:
+        kind = "table" if name in relations.tables else "view"
+        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'{kind} "{name}" already exists')
+
+
+def encode_view(view: ViewDefinition) -> _Writes:
+    return {SQL_VIEWS_PREFIX + view.name: encode_record(view)}
+
+
+def _get_own_view(relations: Relations, name: str, user: User) -> ViewDefinition:
+    if name in relations.tables:
+        raise build_invalid_error(f'"{name}" is a table, not a view')
+    if (view := relations.views.get(name)) is None:
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'view "{name}" does not exist')
+    if user.role != "admin" and view.owner_id != user.user_id:
+        message = f'permission denied: only an admin or its creator can change view "{name}"'
+        raise DraftmarkError(ErrorCode.FORBIDDEN, message)
+    return view
+
+
+def plan_dependent_drops(relations: Relations, name: str, is_cascading: bool, user: User) -> _Writes:
+    views = relations.list_dependent_views(name)
+    if views and not is_cascading:
+        raise build_invalid_error(f'cannot drop "{name}", because view "{views[0].name}" reads it; add CASCADE')
+    return {SQL_VIEWS_PREFIX + _get_own_view(relations, view.name, user).name: None for view in views}
+
+
+def check_dependent_views(relations: Relations, altered: TableSchema, column_name: str) -> None:
+    """Refuse to drop a column that a view reads. `altered` is its table without it."""
+    changed = Relations({**relations.tables, altered.name: altered}, relations.views)
+    for view in relations.list_dependent_views(altered.name):
+        try:
+            is_unchanged = changed.describe_view(view) == view.columns
+        except DraftmarkError:
+            is_unchanged = False
+        if not is_unchanged:
+            raise build_invalid_error(f'cannot drop column "{column_name}", because view "{view.name}" reads it')
+
+
+def _plan_creation(relations: Relations, statement: CreateView, user: User) -> _Writes:
+    name = statement.view_name
+    if not (statement.may_replace and name in relations.views):
+        check_name_is_free(relations, name)
+        check_limit("the number of views", len(relations.views) + 1, MAX_VIEW_COUNT)
+        return encode_view(relations.define_view(statement, uuid.uuid4().hex[:16], user.user_id))
+    old = _get_own_view(relations, name, user)
+    view = relations.define_view(statement, old.view_id, old.owner_id)
+    for index, column in enumerate(old.columns):
+        if view.columns[index : index + 1] != (column,):
+            message = f'column {index + 1} of view "{name}" must remain "{column.name}" {column.type_name}'
+            raise build_invalid_error(f"{message}; to change it, drop the view first")
+    return encode_view(view)
+
+
+def plan_view_writes(relations: Relations, statement: CreateView | DropView | RenameTable, user: User) -> _Writes:
+    if isinstance(statement, CreateView):
+        return _plan_creation(relations, statement, user)
+    if isinstance(statement, RenameTable):
+        view = _get_own_view(relations, statement.table_name, user)
+        check_name_is_free(relations, statement.new_name)
+        return {SQL_VIEWS_PREFIX + view.name: None, **encode_view(replace(view, name=statement.new_name))}
+    if statement.if_exists and statement.view_name not in relations:
+        return {}
+    name = _get_own_view(relations, statement.view_name, user).name
+    return {SQL_VIEWS_PREFIX + name: None, **plan_dependent_drops(relations, name, statement.is_cascading, user)}

@@ -1,0 +1,42 @@
+"""COPY ... TO STDOUT over HTTP. The body has the lines that a PostgreSQL client would get."""
+
+import re
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import QueryResult
+from draftmark.protocols.postgres.copy import Copy, CopyEncoder, parse_copy
+from draftmark.protocols.postgres.data_rows import describe_field
+from draftmark.protocols.postgres.errors import PostgresError
+from draftmark.protocols.postgres.results import Result
+from draftmark.protocols.postgres.statements import split_statements
+from draftmark.sql.expressions import build_unsupported_error
+from draftmark.sql.time_zones import load_time_zone, normalize_time_zone
+
+_COPY_PATTERN = re.compile(r"\s*copy\b", re.IGNORECASE)
+
+
+def find_copy(sql: str) -> Copy | None:
+    if not _COPY_PATTERN.match(sql):
+        return None
+    try:
+        statement, *others = split_statements(sql)
+        copy = parse_copy(statement.bind_parameters([]))
+    except PostgresError as error:
+        raise DraftmarkError(ErrorCode.UNSUPPORTED, error.message) from None
+    if others:
+        raise build_unsupported_error("a second statement in one request")
+    if copy.format == "binary":
+        raise build_unsupported_error("FORMAT binary over HTTP", "send the SELECT, and accept an Arrow stream")
+    return copy
+
+
+def create_copy_encoder(copy: Copy, result: QueryResult, time_zone: str) -> CopyEncoder:
+    columns = list(map(describe_field, result.table.schema))
+    return CopyEncoder(
+        copy, Result("COPY", columns), load_time_zone(normalize_time_zone(time_zone)), has_messages=False
+    )
+
+
+def create_copy_headers(copy: Copy, result: QueryResult) -> dict[str, str]:
+    content_type = f"text/{'csv' if copy.format == 'csv' else 'plain'}; charset=utf-8"
+    return {"Content-Type": content_type, "Draftmark-Watermark": result.watermark, "Draftmark-Status": result.status}

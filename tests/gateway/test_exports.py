@@ -1,0 +1,135 @@
+"""Plain rows without LIMIT, over both protocols."""
+
+import asyncio
+import io
+
+import numpy as np
+import psycopg
+import pyarrow as pa
+import pyarrow.csv
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway import exports, spools
+from draftmark.gateway.api import QueryRequest
+from draftmark.scan.preview import Preview
+from draftmark.sql.aggregation import And, RowExpression, RowOrder
+from tests.gateway.session import ARROW_CONTENT_TYPE, Session, assert_error
+
+ROW_COUNT = 240_000
+IDS = np.arange(ROW_COUNT)
+
+
+def create_rows(session):
+    table = session.create_table("id BIGINT, lane TEXT, x DOUBLE PRECISION", "group_columns = 'lane'")
+    for ids in np.array_split(IDS, 3):
+        lanes = np.char.add("lane-", (ids % 50).astype(str))
+        watermark = session.insert_columns(table, id=ids, lane=lanes, x=ids / 4)
+        session.run_query(f"SELECT count(*) FROM {table}", min_watermark=watermark)  # Each batch has its own tick.
+    return table
+
+
+@pytest.fixture(scope="module")
+def table(cluster):
+    with Session(cluster.gateways[0].http_url, cluster.token) as session:
+        return create_rows(session)
+
+
+def read_arrow(session, sql, **fields):
+    response = session.post("/v1/query", json={"sql": sql, **fields}, headers={"Accept": ARROW_CONTENT_TYPE})
+    assert response.status_code == 200, response.text
+    return pa.ipc.open_stream(response.content).read_all()
+
+
+@pytest.mark.parametrize("mode", ["auto", "model", "exact"])
+def test_every_row_arrives_once(session, table, mode):
+    rows = read_arrow(session, f"SELECT * FROM {table}", mode=mode).sort_by("id")
+    assert (rows["id"].to_numpy() == IDS).all() and (rows["x"].to_numpy() == IDS / 4).all()
+    assert rows["lane"][-1].as_py() == "lane-49" and rows.schema.metadata[b"status"] == b"complete"
+
+
+def test_order_limit_and_offset(session, table):
+    answer = session.run_query(f"SELECT id FROM {table} ORDER BY lane DESC, -x LIMIT 150000 OFFSET 20001")
+    expected = sorted(IDS.tolist(), key=lambda each: (str(each % 50), each), reverse=True)[20_001:170_001]
+    assert [each for (each,) in answer["rows"]] == expected
+    assert len(session.run_query(f"SELECT 1 FROM {table} OFFSET 239990")["rows"]) == 10
+    assert session.run_query(f"SELECT id FROM {table} WHERE id < 0 ORDER BY id")["rows"] == []
+
+
+def test_join_and_row_expression(session, table):
+    sql = f"SELECT id, name FROM {table} JOIN (VALUES ('lane-1', 'one')) v(lane, name) USING (lane) WHERE id % 3 = 0"
+    assert sorted(session.run_query(sql)["rows"]) == [[each, "one"] for each in range(51, ROW_COUNT, 150)]
+
+
+def test_copy_over_http(session, table):
+    response = session.post_query(f"COPY (SELECT id, lane FROM {table} ORDER BY id) TO STDOUT (FORMAT csv, HEADER);")
+    assert (response.headers["Content-Type"], response.headers["Draftmark-Status"]) == (
+        "text/csv; charset=utf-8",
+        "complete",
+    )
+    assert (pyarrow.csv.read_csv(io.BytesIO(response.content))["id"].to_numpy() == IDS).all()
+    assert_error(session.post_query(f"COPY {table} FROM STDIN"), 400, "unsupported", "draftmark load")
+
+
+def test_portal_and_copy_over_postgres(cluster, table):
+    with psycopg.connect(cluster.gateways[0].postgres_url, autocommit=True) as connection:
+        cursor = connection.execute(f"SELECT id FROM {table} WHERE id >= %s", [5], binary=True)
+        assert (cursor.statusmessage, sum(row[0] for row in cursor)) == (f"SELECT {ROW_COUNT - 5}", IDS[5:].sum())
+        connection.execute("SET draftmark.answer_columns = off")
+        with cursor.copy(f"COPY {table} (id) TO STDOUT (FORMAT binary)") as copy:
+            copy.set_types(["int8"])
+            assert sum(each for (each,) in copy.rows()) == IDS.sum()
+        with pytest.raises(psycopg.DataError, match="division by zero"):
+            connection.execute(f"SELECT 1 / (id - {ROW_COUNT - 1}), * FROM {table} ORDER BY id")
+        assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (ROW_COUNT,)
+
+
+def test_error_after_the_first_rows_breaks_the_response(session, table):
+    with pytest.raises(Exception, match=r"incomplete|reset"):
+        session.post_query(f"SELECT 1 / (id - {ROW_COUNT - 1}), * FROM {table} ORDER BY id")
+
+
+def test_stream_keeps_its_watermark_and_survives_a_lost_cursor(cluster, session, open_gateway, monkeypatch):
+    monkeypatch.setattr(exports, "PIECE_ROW_COUNT", 1)
+    monkeypatch.setattr(exports, "PAGE_BYTES", 1000)
+    table, read_cursor, attempts = create_rows(session), exports._Export._read_cursor, []
+
+    async def fail_every_other_cursor(export, request):
+        result = await read_cursor(export, request)
+        attempts.append((request.shard_id, request.after_tick))
+        if attempts.count(attempts[-1]) == 1:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the node failed before its last page")
+        return result
+
+    monkeypatch.setattr(exports._Export, "_read_cursor", fail_every_other_cursor)
+
+    async def read_ids():
+        async with open_gateway() as gateway:
+            user = await gateway.authenticate_token(cluster.token)
+            result = await gateway.execute_statement(QueryRequest(f"SELECT id FROM {table}", mode="exact"), user)
+            first_attempt_count = len(attempts)
+            await asyncio.to_thread(session.run_query, f"INSERT INTO {table} SELECT * FROM {table} WHERE id < 999")
+            await asyncio.to_thread(session.run_query, f"ALTER TABLE {table} RENAME id TO renamed")
+            tables = [result.table, *[rows async for rows in result.more_rows]]
+            assert len(attempts) > first_attempt_count
+            return pa.concat_tables(tables)["id"].to_numpy()
+
+    assert (np.sort(asyncio.run(read_ids())) == IDS).all()
+
+
+@pytest.mark.parametrize("distinct_count", [1, 7, 10**9])
+def test_external_sort(tmp_path, monkeypatch, distinct_count):
+    for name, value in {"RUN_BYTES": 3000, "MAX_MERGED_RUN_COUNT": 3, "_RUN_PAGE_BYTES": 1000}.items():
+        monkeypatch.setattr(spools, name, value)
+    random = np.random.default_rng(3)
+    keys = pa.array(random.integers(distinct_count, size=5000).astype(str), mask=random.random(5000) < 0.1)
+    rows, order = (
+        pa.table({"key": keys, "id": IDS[:5000]}),
+        RowOrder(RowExpression("column", "text", "key"), True, False),
+    )
+    sorter = spools.ExternalSorter(Preview(("key", "id"), And(), 2**62, (order,)), tmp_path)
+    for start in range(0, 5000, 90):
+        sorter.add_rows(rows[start : start + 90])
+    result = pa.concat_tables(sorter.read_sorted_rows())
+    assert result["key"].equals(rows.sort_by([("key", "descending")])["key"])
+    assert result.sort_by("id").equals(rows)

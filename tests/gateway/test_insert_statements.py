@@ -1,0 +1,115 @@
+"""INSERT and CREATE TABLE AS when they fail, and when they are sent again."""
+
+import asyncio
+
+import psycopg
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway import insertion
+from draftmark.gateway.api import QueryRequest
+from draftmark.ingest.writer import BatchWriter
+from tests.gateway.session import assert_error
+
+
+def count_rows(session, table):
+    return session.run_query(f"SELECT count(*) FROM {table}")["rows"][0][0]
+
+
+@pytest.fixture
+def run_statement(cluster, open_gateway):
+    def run_statement(sql):
+        async def run():
+            async with open_gateway() as gateway:
+                user = await gateway.authenticate_token(cluster.token)
+                return await asyncio.gather(gateway.execute_statement(QueryRequest(sql), user), return_exceptions=True)
+
+        (outcome,) = asyncio.run(run())
+        if isinstance(outcome, BaseException):
+            raise outcome
+        return outcome
+
+    return run_statement
+
+
+def lose_acknowledgements(monkeypatch, error):
+    write_batch = BatchWriter.write_batch
+
+    async def write_and_fail(*arguments):
+        await write_batch(*arguments)
+        raise error
+
+    monkeypatch.setattr(BatchWriter, "write_batch", write_and_fail)
+    monkeypatch.setattr("draftmark.gateway.service._INSERT_TIMEOUT_S", 1.0)
+
+
+def test_idempotency_key(session, other_session):
+    table = session.create_table("n BIGINT")
+    sql = f"INSERT INTO {table} VALUES (1), (2)"
+    for each in (session, other_session):
+        assert (
+            each.post("/v1/query", json={"sql": sql}, headers={"Idempotency-Key": "k"}).json()["command"]
+            == "INSERT 0 2"
+        )
+    assert count_rows(session, table) == 2
+    assert_error(session.post_query(f"{sql}, (3)", idempotency_key="k"), 409, "idempotency_conflict")
+    session.run_query(sql)
+    assert count_rows(other_session, table) == 4
+
+
+@pytest.mark.parametrize("error", [DraftmarkError(ErrorCode.UNAVAILABLE, "no answer"), asyncio.CancelledError()])
+def test_failed_insert_is_stored_once_through_another_gateway(session, run_statement, monkeypatch, error):
+    source, table = session.create_table("s TEXT", "group_columns = 's'"), session.create_table("s TEXT")
+    session.run_query(f"INSERT INTO {source} SELECT n::text FROM generate_series(1, 500) n")
+    lose_acknowledgements(monkeypatch, error)
+    with pytest.raises(type(error)):
+        run_statement(sql := f"INSERT INTO {table} SELECT * FROM {source}")
+    for expected_count in (500, 1000):
+        session.run_query(sql)
+        assert count_rows(session, table) == expected_count
+
+
+def test_failed_insert_whose_rows_change_is_refused(session, run_statement, monkeypatch):
+    table = session.create_table("t TIMESTAMPTZ")
+    lose_acknowledgements(monkeypatch, DraftmarkError(ErrorCode.UNAVAILABLE, "no answer"))
+    with pytest.raises(DraftmarkError, match="send the same INSERT again"):
+        run_statement(sql := f"INSERT INTO {table} VALUES (now())")
+    assert_error(session.post_query(sql), 409, "idempotency_conflict", "earlier attempt")
+    assert session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0] == 1
+
+
+def test_large_sources(session, shipments_table, run_statement, monkeypatch):
+    monkeypatch.setattr(insertion, "MAX_INSERT_BYTES", 2 << 20)
+    monkeypatch.setattr(insertion, "_BATCH_BYTES", 2 << 20)
+    table = f"{shipments_table}_copy"
+    sql = f"CREATE TABLE {table} WITH (group_columns = 'lane') AS SELECT lane, t FROM {shipments_table}"
+    assert run_statement(sql).command == "SELECT 600000"
+    with pytest.raises(DraftmarkError, match="so none was stored"):
+        run_statement(f"INSERT INTO {table} SELECT * FROM {table}")
+    assert count_rows(session, table) == 600_000
+    session.run_query(f"DROP TABLE {table}")
+    with pytest.raises(DraftmarkError, match="division by zero"):
+        run_statement(
+            f"CREATE TABLE {table} AS SELECT *, 1 / (t < '2027-01-07')::int AS q FROM {shipments_table} ORDER BY t"
+        )
+    names = [each["name"] for each in session.get("/v1/tables").json()["tables"]]
+    assert not [name for name in names if name == table or name.startswith(insertion.CREATING_NAME_PREFIX)]
+
+
+def test_transaction_cannot_miss_its_own_rows(cluster, session):
+    table = session.create_table("t TIMESTAMP, n BIGINT", "time_column = 't'")
+    session.run_query(f"CREATE VIEW {table}_view AS SELECT * FROM {table}")
+    assert_error(session.post_query(f"INSERT INTO {table} (n) VALUES (1)"), 400, "invalid_row", "time column")
+    insert = f"INSERT INTO {table} VALUES (now(), 1)"
+    with psycopg.connect(cluster.gateways[0].postgres_url, autocommit=True) as connection:
+        for sql in (
+            "SELECT count(*) FROM {}_view",
+            "INSERT INTO {0} SELECT * FROM {0}",
+            "DELETE FROM {}",
+            "COPY {} TO STDOUT",
+        ):
+            with pytest.raises(psycopg.errors.ActiveSqlTransaction, match="must follow its COMMIT"):
+                connection.execute(f"{insert}; {sql.format(table)}")
+        connection.execute(f"BEGIN; {insert}")
+        connection.close()
+    assert session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0] == 0
