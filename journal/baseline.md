@@ -80,7 +80,7 @@ over all lanes are a tenth of the mix and about 40% of its time.
 
 ## Mixture models
 
-a430663 and 236fb6b ran alternately; [docs/benchmarks.md](../docs/benchmarks.md#against-earlier-versions) has the figures. The ratio
+a430663 and 236fb6b ran alternately; [docs/benchmarks.md](benchmarks-of-the-mixtures.md#against-earlier-versions) has the figures. The ratio
 of the medians of gateway CPU is 0.73, but it flatters the new commit: the hypervisor withheld four to five cores in two of the baseline's
 runs and in one of the new ones. The undisturbed pair has 0.87, and the ranges overlap. The clear gain is accuracy under ingest.
 

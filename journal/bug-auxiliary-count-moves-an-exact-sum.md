@@ -1,5 +1,7 @@
 # Correcting a count spoiled a sum that was right
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `ad_bids`, seed 7433.
 
 **How it showed.** The spend on won videos of 60 seconds was 358.9 ± 3.4% for 322.1. The first estimate had been 321.9.

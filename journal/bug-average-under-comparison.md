@@ -1,5 +1,7 @@
 # An average under `paid < total` missed in every group
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** With 5% of the invoices short-paid, `AVG(days_overdue)` was 5.8 [-1.9, 13.6] for 39.9, in 80 of 80 groups.

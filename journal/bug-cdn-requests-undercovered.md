@@ -1,5 +1,7 @@
 # The own statements of `cdn_requests` covered under 95%
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** [the first run on that table](cdn-requests-first-result.md), and again on seed 91 with 10M rows.
 
 | How it showed (seed 91, settled) | Cause | Fix |

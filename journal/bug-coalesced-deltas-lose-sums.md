@@ -1,5 +1,7 @@
 # Coalesced deltas turned every sum by group into a certain NULL
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of many hosts.
 
 **How it showed.** On 48 hosts, `SELECT lane, SUM(cost), AVG(cost) ... GROUP BY lane` gave NULL [NULL, NULL] for 50 of 50

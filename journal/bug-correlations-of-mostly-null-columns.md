@@ -1,5 +1,7 @@
 # On many hosts, a mostly NULL column seemed to determine every other column
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `attack_tails`, seed 9203, settled on 64 hosts: 0.11% gross misses in the ad hoc mix.
 
 **How it showed.** `refund` is 99.5% NULL and independent of the other columns. `COUNT(*) WHERE refund >= 4.8 AND profit BETWEEN -0.28 AND 0.18`

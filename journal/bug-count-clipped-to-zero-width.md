@@ -1,5 +1,7 @@
 # A count under a row expression was clipped to zero width
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by.** The sweep of certain claims, run with error terms that were 30 times too narrow.
 
 **Symptom.** `COUNT(*) WHERE a <> b` was 55 [55, 55] for 281. It did not show at the real widths.

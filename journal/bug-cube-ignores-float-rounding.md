@@ -1,5 +1,7 @@
 # A cube ignored the rounding in a comparison of floats
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the [independent test of answers](independent-tests-of-answers.md).
 
 **How it showed.** `COUNT(*) WHERE billed + 50 <> paid + 50` was 112,506 with zero width, for 60,394. Many pairs differed in their last bit.

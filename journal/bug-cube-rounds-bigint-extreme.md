@@ -1,5 +1,7 @@
 # MAX of a BIGINT beyond 2^53 was rounded, with zero width
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by.** The independent test of table changes.
 
 **Symptom.** After `OPTIMIZE TABLE`, `MAX(amount)` was 1800000000000000000 for 1800000000000000003.

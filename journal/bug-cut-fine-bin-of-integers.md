@@ -1,5 +1,7 @@
 # A cut fine bin of integers got the wrong share, and the sample could not correct it
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `flights` (seeds 4177, 5309 and 6421) and `shipments_2` (seed 6421).
 
 **How it showed.** The cancellations of 8 February were 6 [0, 411] for 472, although 83 sampled rows certainly passed. A count under a

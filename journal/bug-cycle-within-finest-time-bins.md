@@ -1,5 +1,7 @@
 # A cycle shorter than the finest time bins counted as no variation
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `attack_year` with 64 hosts.
 
 **How it showed.** `AVG(delay)` over 88 hours was 6.11 [6.04, 6.18] for 6.34.

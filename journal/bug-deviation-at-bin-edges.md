@@ -1,5 +1,7 @@
 # STDDEV of a group between two bins was too high
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** a check of the independent sweep's lead on `STDDEV` by an integer. Its 316 gross misses did not reproduce.
 
 **How it showed.** By an integer that nearly determines the column, 33 of 400 groups missed: 4.9 [1.8, 352] for 1.0.

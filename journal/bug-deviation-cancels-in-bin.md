@@ -1,5 +1,7 @@
 # STDDEV of large values had zero width and was wrong
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the sweep of certain claims, on seed 7006.
 
 **How it showed.** For integers near 1.8 × 10¹², `STDDEV` was 30.49 [30.49, 30.49] for 31.57.

@@ -1,5 +1,7 @@
 # Single values drifted within their coarse bin
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `shipments_3` (seed 5309) and `freight` (seed 6421).
 
 **How it showed.** One customer's rows in two months were 26,137 ± 0.8% for 25,473, and 6 of the top 20 missed. During one lane's

@@ -1,5 +1,7 @@
 # A small key's excess went to the rows that fail the filter
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of the interval fixes, on `cdn_requests` with seed 81 and 20M rows.
 
 **How it showed.** `AVG(charge_usd)` by hostname under `retransmit_count = 0` missed in 116 of 4,000 groups, 38 of them grossly:

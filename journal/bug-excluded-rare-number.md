@@ -1,5 +1,7 @@
 # A filter that excluded a rare, expensive number removed its rows but not its sum
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent review of answers.
 
 **How it showed.** Depot 333, one of 400 integers, cost 100 times the others. `SUM(cost) WHERE depot <> 333` missed on 29 of 30

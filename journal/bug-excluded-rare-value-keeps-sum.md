@@ -1,5 +1,7 @@
 # A filter that excluded a rare, expensive carrier kept its sum
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** One carrier had 0.075% of the rows at 300 times the usual cost. `SUM(cost) WHERE carrier <> 'C250'` by day missed

@@ -1,5 +1,7 @@
 # An extended window lost an identifier's first NULLs
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by.** The independent test of table changes.
 
 **Symptom.** `COUNT(*) WHERE tracking_id IS NULL` was 0 [0, 0] for 59,967, if the window's first rows had no NULL.

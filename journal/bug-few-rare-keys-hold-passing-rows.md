@@ -1,5 +1,7 @@
 # If a few rare lanes held all passing rows, nearly all of them missed
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** 30 of 9,000 lanes, with 40 to 130 rows each, were charters. `COUNT(*) WHERE cost > 10000` by lane missed in 28

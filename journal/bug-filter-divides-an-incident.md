@@ -1,5 +1,7 @@
 # A filter that selected or excluded the rows of an incident divided it in proportion
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers (a brief incident) and the independent review of answers (one of 900 equally frequent cities).
 
 **How it showed.** With `max_error_met` true: 23.68 ± 0.17 for 21.69 without the origin that had an incident of two hours, and 23.58 ± 0.14 for 22.69
@@ -11,7 +13,7 @@ looked like a common one. The estimate gave the incident to both sides by their 
 Separately, a sample that had none of an incident's few rows could replace the nearly exact totals: 22.56 ± 1.0 for 23.73 without an unrelated city.
 Its variance came from the values of all time.
 
-**Fix.** [Incidents](../docs/error-model.md#incidents) are found in the totals. In their time groups only, a bias allows for the part that one side of a filter can
+**Fix.** Incidents are found in the totals. In their time groups only, a bias allows for the part that one side of a filter can
 hold, from the series, the values' own totals, or their rows and the column's extremes. The table's cell expects the incident's squares. No estimate is corrected,
 so these answers are now wide, and `auto` scans.
 
@@ -44,4 +46,4 @@ An independent test of 260 random filtered queries on six hosts found no error, 
 **Cost on the main job.** With these terms, at 36dfd8d, the gateways took 31.6, 28.7 and 31.3 ms of CPU per query, against 14 for 0.3.0 and 21 before them. Two of three runs
 then failed 52 and 35 of 6,000 queries, with a p99 of 1.7 and 0.8 s. A profile ascribed most of the rise to this term, which computed the same bounds for each tier of keys.
 They are now computed once for each pair of levels; on 300 queries, its results have the same bytes. That gave no measurable gain on the main job:
-[three more runs](../docs/benchmarks.md#against-030) all failed queries. The terms stay, since without them answers are wrong with `max_error_met`. The overload is open.
+[three more runs](benchmarks-of-the-mixtures.md#against-030) all failed queries. The terms stay, since without them answers are wrong with `max_error_met`. The overload is open.

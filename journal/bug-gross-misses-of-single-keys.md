@@ -1,5 +1,7 @@
 # Single keys missed grossly
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite. **It is only partly fixed.**
 
 **How it showed.** On `shipments_3`, one lane's `SUM(distance_km)` under a bound next to its own distance was 6.3M [4.0M, 9.2M]

@@ -1,5 +1,7 @@
 # Counts by hour of the day were biased
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** On 180 to 1,800 days with a daily cycle, 22 of 40 counts in a range of hours missed, by up to 5.6

@@ -1,5 +1,7 @@
 # The dependence of two filters changed within the mixture's time buckets
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `attack_cycles`, seed 6421.
 
 **How it showed.** Hourly sums under two filters, whose correlation changes its sign every four hours, missed in 110 of 336 cells, 37

@@ -1,5 +1,7 @@
 # Keys without sums were taken to measure their interaction
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `ad_bids`, seed 91, streaming on 64 hosts.
 
 **How it showed.** Under a filter on a boolean and one on a number, one publisher had 21,963 ± 1.5% rows for 19,956.

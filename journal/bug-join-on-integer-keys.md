@@ -1,5 +1,7 @@
 # Lists of integer keys and weekdays lost rows
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** A join on `customer_id`, with a fifth of the ids unused, counted 1,634,631 ± 2% of 2,000,000 rows. A

@@ -1,5 +1,7 @@
 # Hourly counts of a lane that runs once a day miss
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the [independent test of answers](independent-tests-of-answers.md). **It is open.**
 
 **How it shows.** A lane has all rows of each day in one hour. By `date_trunc('hour', ...)`, 6 to 8 of its 56 hours missed, such as 5 [1, 94] for 129, and 21 under

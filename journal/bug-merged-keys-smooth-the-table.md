@@ -1,5 +1,7 @@
 # Excluding one ordinary city smoothed the table's daily changes
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of the interval fixes.
 
 **How it showed.** On 42 hosts, `AVG(delay) WHERE city <> 'T300'` by day missed on 18 of 30 days with `max_error_met` true: 23.03 [22.87, 23.18]
@@ -11,7 +13,7 @@ training sample shows such a variation in its family. The sample has ranks, whic
 between 0 and 1. That is why the bug depended on the training. The error term was proportional to the applied share, and so vanished with it.
 All other terms added as variances over the 899 keys, although the keys shared the error.
 
-**Fix.** The table's finer totals measure the shared error: [the residual](../docs/error-model.md#keys-that-a-group-merges). Keys with 90% of the rows are
+**Fix.** The table's finer totals measure the shared error: the residual. Keys with 90% of the rows are
 the table less the other keys. Smaller groups get their share of the residual as a bias.
 
 On the models of those three trainings, the same queries miss on at most 2 of 30 days, by at most 1.4 half-widths. The daily half-width without

@@ -1,5 +1,7 @@
 # The mixture gave the passing rows none of a measure that is 0 except in rare rows
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers, in two trainings of one seed and not in others.
 
 **How it showed.** `claim` is 0 except in the 0.3% of rows with the status `damaged` or `lost`. `SUM(claim) WHERE status <> 'in_transit'` by
@@ -16,7 +18,7 @@ rare status got 0.25% of the squares for 83%: 9 to 17% of lanes missed.
 
 **Fix.** `model/cells/sparse_measures.py` compares each filter's share of a sparse measure in the mixture with the profile's, or for a signed measure with the
 sample's. If it is under half, it moves the missing part of the failing rows' moments to the passing rows
-([formula](../docs/error-model.md#sparse-measures)). No format changes.
+(formula). No format changes.
 
 Clipping the moments to possible values was rejected without a trial: it leaves σ = 0. A share that is too large is left alone, since it widens intervals. Up to 1.2% of lanes missed then.
 

@@ -1,5 +1,7 @@
 # The mixture's variance was taken as measured
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `attack_wide` and `shipments_3`, seed 5309.
 
 **How it showed.** An average of 37,375 rows under three filters was 1.671 ± 0.014 for 1.737. One city had 1.95 ± 0.58 for 6.18.

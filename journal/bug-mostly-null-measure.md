@@ -1,5 +1,7 @@
 # The average of a mostly NULL measure had the wrong sign
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** `temperature` existed on 5% of the lanes, near 4 or −20. Under one filter, `AVG(temperature)` by carrier was

@@ -1,5 +1,7 @@
 # An excluded value with large amounts had the noise of the passing rows
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** One of 900 cities cost 15 times the others. `SUM(cost) WHERE city <> 'T077'` missed on 37 of 270 days over six

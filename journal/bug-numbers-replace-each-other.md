@@ -1,5 +1,7 @@
 # Daily counts missed when one integer replaced its neighbor
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent review of answers.
 
 **How it showed.** The value 301 replaced 300 in the middle of a month. `COUNT(*) WHERE y <> 300` by day missed on 19 to 21 of 30 days, by up to 0.2%,

@@ -1,5 +1,7 @@
 # A small cell's rows mostly fail a filter that the mixture expects them to pass
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `ad_bids`, seed 7433, settled on 64 hosts. **It is open.**
 
 **How it showed.** The click rate of audio ads under `fraud_score < 0.5` was 0.0066 [0.0048, 0.0068] for 0.0027. Its numerator was 160 [116, 166] for 65.

@@ -1,5 +1,7 @@
 # A value that one carrier uses was spread over the other carriers
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** `dwell` was −1 in 20% of one carrier's rows and in 0.1% of the others. `COUNT(*) WHERE dwell >= 0` missed for 28 to 30 of

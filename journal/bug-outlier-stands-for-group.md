@@ -1,5 +1,7 @@
 # One outlier stood for its whole group
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent sweep of models against exact answers.
 
 **How it showed.** `SUM(price * quantity)` of a lane with about 50 rows was 9,471,119 ± 0.4% for 41,193, and led a top-N.

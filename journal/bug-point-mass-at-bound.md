@@ -1,5 +1,7 @@
 # A point mass at a filter's bound was spread over its bin
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent sweep of models against exact answers, as a lead.
 
 **How it showed.** With 600 of 2M rows exactly at 10000, `COUNT(*) WHERE amount > 10000` was 591 [213, 1009] for 3. On four

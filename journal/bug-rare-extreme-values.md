@@ -1,5 +1,7 @@
 # Deviations and durations ignored rare extreme values
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent sweep of models against exact answers.
 
 **How it showed.** With ten values of 9999 in 2M rows, `STDDEV` was 1.41 ± 0.7% for 25.0; of a nearly constant column it

@@ -1,5 +1,7 @@
 # Rare groups got the table's rates, with errors that were taken to cancel
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of many hosts.
 
 **How it showed.** 20,000 rare lanes held 2% of 10M rows and cost five times the mean. On 33 to 66 hosts, their `SUM(cost)` was
@@ -18,7 +20,7 @@ The same mistake needed no sum and no filter: the rows of new rare lanes in an e
 - Keys that lose their exact totals to the traffic limit get rounded ones, which take a host a few bits each.
   Nothing else can show that 20 lanes with five sampled rows in all lead a top-N.
 - `cells/assumed_keys.py` sums the cells of keys that lack the needed sums apart, and gives them the errors that their own sampled
-  rows allow ([formulas](../docs/error-model.md#assumed-keys)). It works on finished groups, so one test covers filters, time
+  rows allow (formulas). It works on finished groups, so one test covers filters, time
   ranges, pairs of keys and any number of hosts.
 
 | Attempt | Result |

@@ -1,5 +1,7 @@
 # A sum over a joined column ignored a rare key
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent sweep of models against exact answers.
 
 **How it showed.** `SUM(amount * usd_rate)` was 105M ± 0.14% for 211M. 20 of 2M payments had a currency with a large rate,

@@ -1,5 +1,7 @@
 # A count of rare NULLs under a second filter was rounding noise
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** With 0.4 to 2% NULLs, `weight IS NULL AND status = 'delivered'` missed for 13 to 19 of 40 carriers:

@@ -1,5 +1,7 @@
 # Rare passing rows were taken to be where the mixture expects them
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, and the independent test of answers.
 
 | How it showed | Cause | Fix |

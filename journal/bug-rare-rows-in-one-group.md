@@ -1,5 +1,7 @@
 # The rows of one identifier were spread over groups that did not have them
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** `COUNT(*) WHERE customer_id = X` missed for the carrier or the days that held the customer's rows, such as 3 [1, 105]

@@ -1,5 +1,7 @@
 # Rare small divisors were ignored
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the [independent test of answers](independent-tests-of-answers.md). **It is only partly fixed.**
 
 **How it showed.** With ten distances of 0.001 in 2M rows, `AVG(cost / nullif(distance, 0))` was 0.2046 ± 0.6% for 0.4657, with `max_error_met` true.

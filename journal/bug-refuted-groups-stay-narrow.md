@@ -1,5 +1,7 @@
 # A group kept an interval that its own sampled rows refuted
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of the interval fixes, on `cdn_requests` with seed 81 (20M settled rows, 32 simulated hosts).
 
 **How it showed.** One site's `SUM(function_cpu_ms)` under a filter on `plan` was 412 [0, 1,805] for 4,000. One host's count under

@@ -1,5 +1,7 @@
 # A lane kept its excess although the filter rejected the pair that had it
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the work on [small pairs](bug-small-pairs-ignore-lane-totals.md).
 
 **How it showed.** In each 50th lane, one carrier costs 100 times the others. Under `carrier NOT IN (...)` with that carrier, up to 10 of 6,000 lanes
@@ -10,7 +12,7 @@ filter. A small lane has its total, but no sums by carrier, and one under 2,500 
 on one side. The lane's sampled rows showed the ordinary mean, but the test of a small group uses the model's larger variance.
 
 **Fix.** Under a filter on a group column that the keys do not resolve, `model/query/key_excesses.py` widens a group by its key's excess, as far as the
-group's sampled values do not confirm it ([formula](../docs/error-model.md#a-keys-excess-under-a-filter-on-a-group-column)). A lane that is expensive in all rows
+group's sampled values do not confirm it (formula). A lane that is expensive in all rows
 keeps its interval if a few of them are sampled.
 
 **Failed attempts.** Always reading the pairs left at most one miss a query, and made most small lanes exact on one host. But it took three times as long, and under a second

@@ -1,5 +1,7 @@
 # Exact counts by hour of the day came from the sample
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of the fixes of answers.
 
 **How it showed.** On 21 days, the counts of `GROUP BY extract(hour FROM ts)` were up to ±13% wide. They were exact in 0.3.0.

@@ -1,5 +1,7 @@
 # Sums of a mostly NULL measure understated the rounding of the hosts' reports
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** With a fee in 2% of the rows, `AVG(fee) WHERE pieces <= 4` missed for over half of 40 carriers, by up to ten

@@ -1,5 +1,7 @@
 # A sampled row of a listed text counted as unlisted
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by.** An audit of the places where an unknown value stands for a known one.
 
 **Symptom.** Under `status <> 'x'`, two of ten lanes that have only that status had `may_be_empty` false.

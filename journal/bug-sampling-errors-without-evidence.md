@@ -1,5 +1,7 @@
 # Two new error terms widened plain tables
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent review of the fixes for [rare rows](bug-rare-rows-in-one-group.md) and
 [rejected keys](bug-rare-groups-get-table-rates.md).
 

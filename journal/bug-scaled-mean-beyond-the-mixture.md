@@ -1,5 +1,7 @@
 # Averages by lane missed under a time range and a distance range
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of the fixes of answers.
 
 **How it showed.** On a settled table of 1.2M rows and 400 lanes, `AVG(cost)` under both ranges missed in 66 of 270

@@ -1,5 +1,7 @@
 # A filter on a second timestamp gave every key the table's share
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** On 2M settled rows, `COUNT(delivered_at) WHERE status = 'cancelled'` was 9,881 [9,816, 9,948] for 0,

@@ -1,5 +1,7 @@
 # Counts by carrier missed where a shift starts within a time bucket
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of the fixes of answers.
 
 **How it showed.** Every fourth carrier tripled its share from 22:00 to 06:00. On 45 days, 21 of 48 counts by carrier under

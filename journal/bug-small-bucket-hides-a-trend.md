@@ -1,5 +1,7 @@
 # A small time bucket hid the change of its neighbor
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `payments`, seed 6421, streaming on 64 hosts.
 
 **How it showed.** Without a filter, one hour's average amount was 70.2 ± 1.9 for 63.9.

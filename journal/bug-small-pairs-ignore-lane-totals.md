@@ -1,5 +1,7 @@
 # Under a filter on the carrier, rare lanes got the table's mean although their totals were stored
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** With `carrier <> 'C010'`, 14 of the 20 lanes with the highest `AVG(cost)` missed: 9,832 [0, 92,773] for 488,685.
@@ -10,7 +12,7 @@ None of them used that carrier, and without the filter they were exact.
 **Fix.** A lane's total, less those of its larger pairs, is the total of its small pairs, and likewise for a carrier. `model/pair_totals.py`
 imputes the pairs' totals from both, when a query first needs a measure. The kernels then treat the pairs as any small key with totals,
 also under further filters. `query/unsummed_keys.py` replaces the limits that they derive from imputed totals by those of the remainders,
-and adds the error of dividing a remainder ([formulas](../docs/error-model.md#keys-without-totals)). Fitting the lanes alone would
+and adds the error of dividing a remainder (formulas). Fitting the lanes alone would
 spread an expensive carrier's excess over the other pairs of its lanes. No format changes.
 
 A first version gave a group with the share *f* of a remainder √*f* of its excess as an error. Where one small pair held a lane's whole

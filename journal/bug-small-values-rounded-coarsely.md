@@ -1,5 +1,7 @@
 # Sums of a column's small values were rounded at the table's scale
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** With parcels of 3 kg and truckloads of 15 t, `SUM(weight) WHERE weight < 1` missed for 28 to 37 of 40 carriers,

@@ -1,5 +1,7 @@
 # On many hosts the smallest lanes had no sums, and HAVING ruled them out on the table's mean
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** On 42 hosts, 109 of 60,000 lanes had a few rows at 300 times the usual cost. `SUM(cost)` by lane missed 28 to 46

@@ -1,5 +1,7 @@
 # Sums of a sparse column missed in deltas
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent tests, as a lead without a script: on 66 streaming hosts, `SUM` of a column that is 99.8% zero
 covered 91 to 92% by carrier and hour.
 

@@ -1,5 +1,7 @@
 # A time range that ended among stray times missed
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent sweep of models against exact answers, as a lead.
 
 **How it showed.** With 800 of 1.2M rows up to a year in the future, one in the year 9999, and a small model, half of the

@@ -1,5 +1,7 @@
 # A filter at the limit of a class, or without one lane, missed once their sums changed
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** All with `max_error_met` true, on 4M rows of 30 days:
@@ -20,7 +22,7 @@ factor √(*s*(1 − *s*)) vanishes for a small lane, and a class changes the wh
 
 **Fix.** One side of the cut may hold the bin's whole change, up to that side's excess over all time. The common change comes from the other
 bins. A different change of the passing and the failing rows may be a step at the bound. A step between a time bucket's neighbors may lie at
-the cut. [`value_times`](../docs/error-model.md#cut-bins) tests single values against the sample too. The estimates are unchanged.
+the cut. `value_times` tests single values against the sample too. The estimates are unchanged.
 
 On 1,056 queries that were aimed at planted incidents (three seeds, simulated), the two changes raised coverage from 96.8 to 99.2%, and
 misses by over four half-widths fell from 0.60 to 0.16%. The answers that met `max_error` went from 490 to 481.

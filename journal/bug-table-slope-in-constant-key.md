@@ -1,5 +1,7 @@
 # A key's constant measure followed the table's slope within a bin
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the independent test of answers.
 
 **How it showed.** `AVG(distance) WHERE revenue < 0` missed for 8 to 11 of the 50 largest lanes: 2,010 [1,831, 2,202] for 917.

@@ -1,5 +1,7 @@
 # The average of a weight class with its own tariff missed
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the [independent test of answers](independent-tests-of-answers.md). **Small misses remain.**
 
 **How it showed.** The cost steps up at weights of 100, 1,000 and 5,000, and a fifth of the carriers carry only 24,000. Under `weight >= 5000`, the largest carrier's

@@ -1,5 +1,7 @@
 # A top-N of identifiers omitted a leader with a few large rows
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by.** The independent test of answers.
 
 **Symptom.** The fourth largest customer, with 36 large invoices, was absent from a top 5 with `max_error_met` true, in

@@ -1,5 +1,7 @@
 # A window had one time bucket of sums for the whole table
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 **Found by** the accuracy suite, on `ad_bids`, seed 8547, streaming on one host.
 
 **How it showed.** Without a filter, one day's average of 80,655 rows was 0.0741 ± 0.0009 for 0.0784.

@@ -1,5 +1,7 @@
 # Raising the settled certified share
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 Pairs are the certified percentages of cells with 10,000+ and 100,000+ rows, as means over 280 to 350 ad hoc queries of
 seed 3. Each is one run, and is uncertain by about a point. Baselines came from 32 simulated hosts. Most variants came from
 six reports with the limits of 32 hosts, or from new trees beside the baseline's marginals. The report seed, 61, was run once at the end, and met every required settled row.

@@ -1,5 +1,7 @@
 # Scanning live deltas
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 At 2M rows/s, deltas took 33% of a gateway's CPU, and top-N queries 21%. Each delta and each summed column was a separate

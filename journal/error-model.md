@@ -1,5 +1,7 @@
 # The mixture's error model
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 The first estimator for the [mixture format](mixture-format.md) covered 98% of the benchmark's cells, but failed on

@@ -1,5 +1,7 @@
 # Estimation CPU across keys and windows
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 Estimation took 10.5 ms on `freight` and 8.6 on `many_to_many`, against a target of 4, and 80% of a gateway's CPU on a real

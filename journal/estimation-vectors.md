@@ -1,5 +1,7 @@
 # Vectors across keys and groups
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 After [the first attempt](estimation-cpu.md), estimation took up to 9.7 ms on `lineitem`, against a target of 4, and 31 ms at 60 TB,
@@ -83,7 +85,7 @@ five sets; 60 TB was last compared at dac3fec. At 1B, 5 of 84,378 groups lost `m
 
 ## Result
 
-[docs/benchmarks.md](../docs/benchmarks.md#estimation-cpu) has three alternating runs on an idle host, with seeds 171 and 172. **The gains there are
+[docs/benchmarks.md](benchmarks-of-the-mixtures.md#estimation-cpu) has three alternating runs on an idle host, with seeds 171 and 172. **The gains there are
 smaller than in lockstep, and the target is still missed.** The standard mix on Suppliers took 10.6, 8.9 and 9.0 ms before, and
 8.4, 7.0 and 7.8 after. At 60 TB it took 34, 36 and 36 ms, then 34, 33 and 33, with no gain in p99.
 

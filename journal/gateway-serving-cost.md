@@ -59,7 +59,7 @@ Six gateways pinned to two cores of a loaded host, at 500 queries/s, one run eac
 | 4285c98: the bound and the waits | 139 | 359 / 931 | 489 | 0 |
 | b4d6f25, with costlier models and at a higher host load | 119 | 352 / 1,166 | 568 | 2 |
 
-[docs/benchmarks.md](../docs/benchmarks.md#64-gateway-cores) has 49e40ff on 64 cores. Its answers per second fell from 1,900 to 940 as the
+[docs/benchmarks.md](benchmarks-of-the-mixtures.md#64-gateway-cores) has 49e40ff on 64 cores. Its answers per second fell from 1,900 to 940 as the
 rate rose to 6,000. The models grew meanwhile, and a refusal costs about 0.8 ms; the two were not separated. At 1,600/s, p99 reached
 2.5 s with only six 429s, which led to the rule by age. That rule has not run on separate servers.
 
@@ -122,7 +122,7 @@ The load generator had a flaw in these and all earlier runs. Its processes went 
 queries reached the same one. They now start at evenly spaced gateways. That change was not measured by itself.
 
 The same at 069e4fd with seed 94, with under 0.2 cores withheld. Training and estimation had become cheaper too, and **the effects
-were not separated**. No query failed. [docs/benchmarks.md](../docs/benchmarks.md#five-minutes) has the totals and the accuracy.
+were not separated**. No query failed. [docs/benchmarks.md](benchmarks-of-the-mixtures.md#five-minutes) has the totals and the accuracy.
 
 | | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 |---|---|---|---|---|---|---|---|---|---|---|

@@ -1,5 +1,7 @@
 # Calibrating the intervals
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Problem
 
 Summed variances cover about 10% of fleet-wide totals, because every leaf makes the same mistake. So a partial result

@@ -1,5 +1,7 @@
 # A survey of all suite tables, before and after the last interval fixes
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 `bench suite --rows 4e6 --wide-rows 2.5e6 --attack-rows 1e6 --queries 150` ran on all 27 tables, with 1 and 64 simulated hosts, streaming
 and settled: 78,000 queries a seed. The fixes were developed on seed 4177, and seed 5309 was new. Their costs were measured only together.
 

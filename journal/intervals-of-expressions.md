@@ -1,5 +1,7 @@
 # Intervals of expressions
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Problem
 
 `SUM(cost) / SUM(weight)` needs an interval at the stated confidence. Models give one interval for each aggregate, and no covariance between them.

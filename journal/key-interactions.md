@@ -1,5 +1,7 @@
 # The wrong intervals of single keys
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 Settled `flights` had 0.23% gross misses per query on a cluster, and `ad_bids` 0.09%, against a limit of 0.1%. Printing every

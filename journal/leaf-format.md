@@ -1,5 +1,7 @@
 # The leaf format
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Problem
 
 A model must answer any conjunction of filters, for any schema, within 2% on large cells, from about 1% of the raw

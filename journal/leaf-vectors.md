@@ -1,5 +1,7 @@
 # Integrating eight leaves per vector
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Problem
 
 On a streaming table, a filtered `GROUP BY lane` integrates 18,000 keys in each of 11 to 19 windows, and these queries

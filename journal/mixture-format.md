@@ -1,5 +1,7 @@
 # The model format: a mixture, calibrated on exact marginals
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 The leaves of 0.2.0 had a fixed structure. Under ad hoc filters they certified 41 to 48% of the cells with 10,000+ rows

@@ -1,5 +1,7 @@
 # An independent check of the mixture models
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 The checker read none of the models' code. The new suite table has [its own entry](ad-bids-first-result.md).
 
 ## Method

@@ -1,5 +1,7 @@
 # Answering queries from mixtures and deltas
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 The mixture answered one conjunction and one grouping from one settled model. The leaves answered any boxes, groupings and

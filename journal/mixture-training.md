@@ -1,5 +1,7 @@
 # Training mixtures in the cluster
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 The first mixture trainer ([mixture-format.md](mixture-format.md)) held each host's rows in memory, had no file or message

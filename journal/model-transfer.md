@@ -1,5 +1,7 @@
 # Sending models to gateways
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 The codec described here was written for leaves, and was removed with them; see [mixture-training.md](mixture-training.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # The CPU time of an estimate
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Problem
 
 The goal is 4 ms of gateway CPU per uncached query at 1B rows, of which `ModelSet.estimate_groups` may take about 2.5 ms.

@@ -1,5 +1,7 @@
 # The CPU of a host's report
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 A report took 1.1 to 2.7 µs per `freight` row, against 0.02 for reading it, 0.1 for its summary and 0.2 for its delta. A row is

@@ -1,5 +1,7 @@
 # Rollups beside the mixture
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Problem
 
 Analysts' own queries on wide tables had 74 to 79% of their large cells certified, against a target of 90%. Listing the

@@ -1,5 +1,7 @@
 # Accuracy under ingest
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 The suite's `streaming` state certified 48 / 70% of the ad hoc mix on its worst tables, against a target of 55 / 75. Pairs are

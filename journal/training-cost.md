@@ -1,5 +1,7 @@
 # The cost of training and of the first start
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## Result
 
 Freight rows, a 24M-row background window over 32 shards, 6 threads on an otherwise idle 32-core EPYC. Old and new ran

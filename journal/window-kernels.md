@@ -1,5 +1,7 @@
 # The CPU of a window's cells
 
+**Replaced** by [intervals from the sample's residuals](design-based-intervals.md). [This code is deleted](deleting-the-mixtures.md).
+
 ## The problem
 
 A window cost 1.5 to 3.8 ms per part and summed column. On the windows of `shipments_3`, compiled code was 1.8 ms of a

@@ -32,7 +32,8 @@ def generate_rows(type_name, values, lane_count=5):
 
 def list_coverage(table, sql, selection=""):
     """Return whether each interval holds. `sql` has the outputs `lane` and `value`."""
-    expected = {row["lane"]: row["value"] for row in table.answer_from_rows(sql.format("")).table.to_pylist()}
+    exact_sql = sql.format("").replace(" ORDER BY 2 DESC LIMIT 200", "")  # The estimates select other lanes.
+    expected = {row["lane"]: row["value"] for row in table.answer_from_rows(exact_sql).table.to_pylist()}
     rows = table.answer_from_models(sql.format(selection) if "{}" in sql else f"{sql} {selection}").table.to_pylist()
     return [row["value_low"] <= expected[row["lane"]] <= row["value_high"] for row in rows]
 

@@ -1,6 +1,7 @@
 """A measure that steps at a filter's bound, and a lane that runs at one hour of the day."""
 
 import numpy as np
+import pytest
 
 from tests.model.event_tables import build_events
 from tests.model.model_helpers import HOUR_US, START_US, convert_times, draw_zipf
@@ -8,12 +9,13 @@ from tests.model.model_helpers import HOUR_US, START_US, convert_times, draw_zip
 ROW_COUNT = 1_000_000
 
 
-def test_average_of_a_weight_class_with_its_own_tariff():
+@pytest.mark.parametrize("state", ["settled", "many_hosts"])
+def test_average_of_a_weight_class_with_its_own_tariff(state):
     random = np.random.default_rng(1)
     carriers = draw_zipf(random, 50, ROW_COUNT)
     weights = np.where(carriers % 5 == 3, 24_000, random.lognormal(6, 1.2, ROW_COUNT))
     costs = random.uniform(40, 340, ROW_COUNT) * np.array([1, 2, 5, 9])[np.searchsorted([100, 1000, 5000], weights)]
-    table = build_events("settled", {"carrier": carriers, "weight": weights, "cost": costs}, ["carrier"])
+    table = build_events(state, {"carrier": carriers, "weight": weights, "cost": costs}, ["carrier"])
     sql = "SELECT AVG(cost), carrier FROM events WHERE weight {} GROUP BY 2"
     table.assert_coverage(sql.format("<= 100"), sql.format("> 5000"))
 
