@@ -126,7 +126,6 @@ def test_totals_whose_signs_cancel_include_their_rounding(state, dtype):
         assert low < expected < high
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound on rounding does not grow with the row count")
 def test_total_of_repeated_doubles_includes_their_rounding():
     """All additions of 0.1 to a large total round in the same direction."""
     values = np.repeat([0.1, -0.3], [1_500_000, 500_000])

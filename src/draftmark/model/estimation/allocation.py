@@ -32,6 +32,7 @@ class Effort(NamedTuple):
 
     max_error: float = 0.02
     sampled_row_budget: float = 2e7
+    max_contender_count: float = np.inf  # If more groups may be among the top ones, most are omitted.
 
 
 class Ranking(NamedTuple):

@@ -19,6 +19,7 @@ from draftmark.model.estimation.cell_state import (
     NOISE,
     ROWS,
     SUM,
+    UNIT_ROUNDOFF,
     UNSUMMED,
     VALUES,
     ValueColumn,
@@ -157,14 +158,19 @@ def _widen_range(limits: np.ndarray, low: float, high: float) -> None:
 
 @compile_helper
 def _bound_rounding(
-    grids: StoredGrids, value: ValueColumn, tier: Any, stratum: int, low: Vector, high: Vector
+    grids: StoredGrids, value: ValueColumn, tier: Any, stratum: int, extremes: tuple, used: tuple[Vector, Vector]
 ) -> Vector:
+    """Bound the errors of the prefix sums, and of adding the `used` (rows, sum) one by one."""
+    (low, high), (used_count, used_sum) = extremes, used
     grid = tier.grids[TOTALS]
     index = grid.offset + grid.bucket_count * grid.moment_count * tier.stratum_count + stratum - tier.first_stratum
     row_count, total = _load_strata(grids, index), _load_strata(grids, index + (1 + value.measure) * tier.stratum_count)
-    magnitude = abs(total) + 2 * row_count * min(max(-low, 0.0), max(high, 0.0))
+    cancelled = 2 * min(max(-low, 0.0), max(high, 0.0))
+    magnitude, used_magnitude = abs(total) + row_count * cancelled, abs(used_sum) + used_count * cancelled
     is_exact = (magnitude < _MAX_EXACT_INTEGER) & value.is_integer
-    return select(is_exact | (low > high), 0.0, magnitude * _ROUNDING_SHARE)
+    return select(
+        is_exact | (low > high), 0.0, magnitude * _ROUNDING_SHARE + used_magnitude * (used_count * UNIT_ROUNDOFF)
+    )
 
 
 @compile_helper
@@ -266,7 +272,7 @@ def _integrate_strata(
     high_limit = max_match * select(max_match < 0, low_values, high_values)
     outputs[_ROUNDING] = broadcast(0.0)
     if window.has_sums:
-        outputs[_ROUNDING] = _bound_rounding(grids, value, tier, stratum, minimum, maximum)
+        outputs[_ROUNDING] = _bound_rounding(grids, value, tier, stratum, (minimum, maximum), (high_rows, high_sum))
         margin, excess_values = _NOISE_LIMIT * np.sqrt(high_noise), min(excess, high_values)
         is_exact = (excess == 0) & (margin == 0)
         low_limit = max(low_limit, high_sum - margin - excess_values * max(maximum, 0.0))

@@ -5,6 +5,7 @@ at most b * d to the variance V, where b bounds one weighted residual. So the in
 d^2 <= z^2 (V + b d). An average is a ratio, and accepts each mean m for which the total of (value - m) may be 0.
 """
 
+import math
 from statistics import NormalDist
 from typing import Any
 
@@ -20,6 +21,7 @@ from draftmark.model.estimation.cell_state import (
     ROWS,
     SKIPPED,
     SUM,
+    UNIT_ROUNDOFF,
     UNSUMMED,
     VALUES,
     Predictor,
@@ -32,11 +34,17 @@ MISS_RATE_SAFETY_FACTOR = 2
 
 MEAN = 3  # The target after those of `cell_state`.
 CENTER, LOWER, UPPER, VARIANCE = range(4)
-_NEGLIGIBLE_ROUNDING = 1e-10  # Of the result. Any order of adding floats has such an error.
+_NEGLIGIBLE_ROUNDING = 1e-10  # Of the result. With a few roundoffs a row, any order of adding floats has it.
 
 
 def compute_quantile(confidence: float) -> float:
     return NormalDist().inv_cdf(1 - (1 - confidence) / (2 * MISS_RATE_SAFETY_FACTOR))
+
+
+def shrink_miss_rate(quantile: float, share: float) -> float:
+    """Return the quantile that misses `share` times as often as `quantile`."""
+    miss_rate = share * math.erfc(quantile / math.sqrt(2)) / 2
+    return -NormalDist().inv_cdf(miss_rate) if miss_rate > 0 else quantile
 
 
 @compile_helper
@@ -217,7 +225,7 @@ def bound_cells(
             _store_interval(totals[target], down, up, minimum, maximum, variance, results[target])
         if not has_value:
             continue
-        if cell.rounding <= _NEGLIGIBLE_ROUNDING * abs(totals[SUM]):
+        if cell.rounding <= (_NEGLIGIBLE_ROUNDING + 4 * UNIT_ROUNDOFF * cell.limits[ROWS, HIGH]) * abs(totals[SUM]):
             cell.rounding = 0
         negative, positive = _bound_value_residuals(cell, sums, 0.0, substitutes)
         variance = sums.variances[SUM] + cell.resolved[NOISE] + _sum_noise(coefficients, feature_totals[index])

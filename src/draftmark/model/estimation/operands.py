@@ -9,7 +9,7 @@ from draftmark.model.estimation.expression_bounds import bound_expression
 from draftmark.model.estimation.filters import ValueSet
 from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
-from draftmark.model.estimation.sampled_rows import Operand
+from draftmark.model.estimation.sampled_rows import NO_VALUE, Operand
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.synopsis.parts import Moment
 from draftmark.sql.aggregation import Measure, RowExpression
@@ -18,8 +18,7 @@ from draftmark.storage_types import StorageType
 
 _OVERFLOW_MARGIN = 16
 _MAX_EXCLUDED_FACTOR = 1e6  # A filter that excludes values so much larger leaves only rounding in the grids' sums.
-_NO_VALUE = ValueColumn(0, 0, 0, 0.0, -1, -1, -1, False, True, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
-_NULL_VALUE = _NO_VALUE._replace(width=1, scale=1.0, may_be_null=True, minimum=np.inf, maximum=-np.inf)
+_NULL_VALUE = NO_VALUE._replace(width=1, scale=1.0, may_be_null=True, minimum=np.inf, maximum=-np.inf)
 
 
 def is_integer_operand(view: TableView, operand: str | RowExpression) -> bool:
@@ -92,7 +91,7 @@ def _find_value_limits(values: ValueSet | None, is_integer: bool) -> tuple[float
 def describe_operand(view: TableView, index: int, conditions: Conditions, operand: Operand) -> ValueColumn:
     """Return all but the fields that depend on the sample's order."""
     if operand is None:
-        return _NO_VALUE
+        return NO_VALUE
     if isinstance(operand, RowExpression):  # Its value counts as NULL in the rows that do not match.
         limits = bound_expression(view, index, conditions, operand)
         return _NULL_VALUE._replace(**limits._asdict(), min_match=limits.minimum, max_match=limits.maximum)

@@ -5,18 +5,30 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from numba.cpython.unsafe.numbers import trailing_zeros
 
+from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.conditions import Conditions
+from draftmark.model.estimation.filters import Filters, ValueSet, compile_filters, convert_mask
 from draftmark.model.estimation.grouping import StratumChoice
 from draftmark.model.estimation.sample_layout import SampleRows, ScannedSample
-from draftmark.model.estimation.spans import find_exact_span, find_last_run, get_row_index
+from draftmark.model.estimation.sample_reader import BLOCK_BYTES, BLOCK_VECTOR_COUNT, PASSES, read_block
+from draftmark.model.estimation.spans import (
+    VECTOR,
+    count_vectors,
+    fill_uniform_vectors,
+    find_exact_span,
+    find_last_run,
+    get_row_index,
+)
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.jit import compile_kernel
+from draftmark.model.estimation.vectors import LANE_COUNT, allocate_stack, view_array
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.predicates import collect_columns, match_rows
-from draftmark.sql.aggregation import Predicate, RowExpression
+from draftmark.sql.aggregation import And, Predicate, RowExpression
 from draftmark.sql.arrays import convert_to_numpy, create_table, get_null_mask
 from draftmark.sql.evaluation.frame_types import convert_to_floats
 from draftmark.sql.evaluation.row_expressions import collect_expression_columns, evaluate_rows
@@ -24,6 +36,8 @@ from draftmark.sql.expressions import build_needs_exact_error
 from draftmark.storage_types import ARROW_TYPES
 
 _BATCH_ROW_COUNT = 1 << 16
+NO_VALUE = ValueColumn(0, 0, 0, 0.0, -1, -1, -1, False, True, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
+
 _ROW_BYTES = 96  # Of the arrays that the users of a list of rows allocate.
 
 Operand = str | RowExpression | None  # The value of a pass: a column, an expression, or none if it only counts rows.
@@ -36,40 +50,121 @@ class WeightedRows(NamedTuple):
     scales: np.ndarray  # [selected stratum]: the inverse of its threshold, or 0 if all its rows are listed.
 
 
+@compile_helper
+def _list_passing_rows(
+    sample: ScannedSample,
+    filters: Filters,
+    value: ValueColumn,
+    vectors: np.ndarray,
+    ends: np.ndarray,
+    indices: np.ndarray,
+) -> int:
+    """Fill `indices` and return their number. `ends[v]` gets the number of those in `vectors[: v + 1]`."""
+    block, count = allocate_stack(BLOCK_BYTES), 0
+    passes = view_array(block + PASSES, np.uint16(0), (BLOCK_VECTOR_COUNT,))
+    for first in range(0, len(vectors), BLOCK_VECTOR_COUNT):
+        size, no_coefficients = min(BLOCK_VECTOR_COUNT, len(vectors) - first), filters.pass_rates[:0]
+        read_block(sample, filters, value, vectors[first:], size, np.int64(-1), no_coefficients, np.int64(0), block)
+        for index in range(size):
+            vector = vectors[np.uint64(first + index)]
+            lanes = np.int64(passes[index] & vector.lanes)
+            while lanes:
+                indices[np.uint64(count)] = get_row_index(sample, vector.position + trailing_zeros(lanes))  # type: ignore[call-arg]
+                lanes, count = lanes & (lanes - 1), count + 1
+            ends[np.uint64(first + index)] = count
+    return count
+
+
 @compile_kernel
 def _list_rows(
-    sample: ScannedSample, strata: np.ndarray, levels: np.ndarray, start_time: int, end_time: int
+    sample: ScannedSample,
+    filters: Filters,
+    value: ValueColumn,
+    strata: np.ndarray,
+    levels: np.ndarray,
+    start_time: int,
+    end_time: int,
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     spans, start_rank, end_rank = [], np.searchsorted(sample.times, start_time), np.searchsorted(sample.times, end_time)
-    runs, scales, row_count = sample.runs, np.zeros(len(strata)), 0
+    runs, scales, vector_count = sample.runs, np.zeros(len(strata)), 0
     for index, stratum in enumerate(strata):
         last_run = find_last_run(sample, stratum, runs.first_runs[stratum], levels[index])
         scales[index] = (runs.levels[last_run] > 0) / FRACTIONS[runs.levels[last_run]]
         for run in range(runs.first_runs[stratum], last_run + 1):
             start, stop = find_exact_span(sample, run, start_rank, end_rank)
-            spans.append((index, start, stop))
-            row_count += stop - start
-    indices, weights, row_count = np.empty(row_count, np.int64), np.empty(row_count), 0
-    for index, start, stop in spans:
-        for position in range(start, stop):
-            indices[row_count] = row = get_row_index(sample, position)
-            weights[row_count] = max(FRACTIONS[sample.size_codes[row]] * scales[index], 1.0)
-            row_count += 1
+            if start < stop:
+                spans.append((index, start, stop, vector_count))
+                vector_count += count_vectors(start, stop)
+    vectors, ends = np.empty(vector_count + LANE_COUNT, VECTOR)[:vector_count], np.empty(vector_count, np.int64)
+    for _, start, stop, first in spans:
+        fill_uniform_vectors(start, stop, vectors[first : first + count_vectors(start, stop)])
+    indices = np.empty(LANE_COUNT * vector_count, np.int64)
+    indices = indices[: _list_passing_rows(sample, filters, value, vectors, ends, indices)]
+    weights, first_item = np.empty(len(indices)), 0
+    for index, start, stop, first in spans:
+        stop_item = ends[first + count_vectors(start, stop) - 1]
+        for item in range(first_item, stop_item):
+            weights[item] = max(FRACTIONS[sample.size_codes[indices[item]]] * scales[index], 1.0)
+        first_item = stop_item
     return indices, weights, scales
 
 
-def list_rows(view: TableView, choice: StratumChoice, conditions: Conditions, row_budget: float) -> WeightedRows:
-    """Return about `row_budget` rows or fewer from the first to the last passing time. The groups get equal parts."""
+def list_value_sets(
+    view: TableView, choice: StratumChoice, conditions: Conditions, names: list[str]
+) -> dict[str, ValueSet | None] | None:
+    """Return None if no row of the synopsis passes."""
+    stored, value_sets = view.synopses[choice.synopsis_index], dict[str, ValueSet | None].fromkeys(names)
+    for name in names:
+        if name not in stored.column_names:
+            if conditions.excludes_null(name):
+                return None
+        elif name in conditions.numbers:
+            value_sets[name] = conditions.numbers[name]
+        elif name in conditions.code_masks and name not in choice.columns:
+            code_map = view.get_dictionary(name).code_maps[choice.synopsis_index]
+            value_sets[name] = convert_mask(conditions.code_masks[name].take(code_map))
+    return value_sets
+
+
+def list_rows(
+    view: TableView, choice: StratumChoice, conditions: Conditions, row_budget: float, min_level: int = 0
+) -> WeightedRows:
+    """Read about `row_budget` rows or fewer from the first to the last passing time. The groups get equal parts.
+
+    Return those that pass the conditions on numbers and categories. The sample of `min_level` is large enough.
+    """
     stored, (start, end) = view.synopses[choice.synopsis_index], conditions.time_ranges[[0, -1], [0, 1]].tolist()
+    stored_set = stored.get_stored_set(choice.columns)
+    value_sets = list_value_sets(view, choice, conditions, [*conditions.numbers, *conditions.code_masks])
+    if value_sets is None or (filters := compile_filters(stored, stored_set, value_sets, 0)) is None:
+        return WeightedRows(stored_set.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(choice.strata)))
     time_share = np.diff(np.interp([start - 1.0, end + 1.0], *stored.time_profile))[0] / stored.row_count
-    _, groups = np.unique(choice.group_ids, return_inverse=True)
+    groups = np.unique(choice.group_ids, return_inverse=True)[1] if choice.group_ids.any() else choice.group_ids
     supplies = np.bincount(groups, stored.stratum_row_counts[choice.columns].take(choice.strata))
     ascending = np.sort(supplies := supplies * stored.sample_rate * time_share)
     max_count = ((row_budget - ascending.cumsum() + ascending) / np.arange(len(ascending), 0, -1)).max()
     octaves = np.rint(np.log2(np.maximum(supplies / max(max_count, 1), 1))).astype(np.int64)
+    octaves = np.maximum(octaves, (min_level - stored.level) // LEVELS_PER_OCTAVE)
     charge_bytes(int(_ROW_BYTES * (supplies / 2.0**octaves).sum()), "the sampled rows")
-    stored_set, levels = stored.get_stored_set(choice.columns), stored.level + LEVELS_PER_OCTAVE * octaves.take(groups)
-    return WeightedRows(stored_set.rows, *_list_rows(stored_set.sample, choice.strata, levels, start, end))
+    levels = stored.level + LEVELS_PER_OCTAVE * octaves.take(groups)
+    return WeightedRows(
+        stored_set.rows, *_list_rows(stored_set.sample, filters, NO_VALUE, choice.strata, levels, start, end)
+    )
+
+
+def evaluate_listed_rows(
+    view: TableView, index: int, listed: WeightedRows, conditions: Conditions, operand: Operand
+) -> tuple[WeightedRows, np.ndarray]:
+    """Return those results of `list_rows` that pass all of `conditions`, and their values, with NaN for NULL."""
+    predicate = And(conditions.remainder) if len(conditions.time_ranges) == 1 else conditions.predicate
+    if not predicate.operands and not operand:
+        return listed, np.ones(len(listed.indices))
+    if not predicate.operands and isinstance(operand, str) and (column := listed.rows.columns.get(operand)):
+        values, is_null = column.decode_values(listed.indices)
+        return listed, np.where(is_null, np.nan, values)
+    batches = evaluate_sample(view, index, listed.rows, listed.indices, predicate, operand)
+    matches, values = map(np.concatenate, zip(*batches, strict=True))
+    return listed._replace(indices=listed.indices.take(matches), weights=listed.weights.take(matches)), values
 
 
 def require_columns(stored: StoredSynopsis, names: Iterable[str]) -> None:

@@ -26,7 +26,14 @@ from draftmark.model.estimation.grouping import Grouping, StratumChoice
 from draftmark.model.estimation.intervals import CENTER
 from draftmark.model.estimation.operands import describe_operand
 from draftmark.model.estimation.passes import run_pass
-from draftmark.model.estimation.sampled_rows import Operand, decode_rows, evaluate_sample, list_rows, require_columns
+from draftmark.model.estimation.sample_layout import SampleRows
+from draftmark.model.estimation.sampled_rows import (
+    Operand,
+    decode_rows,
+    evaluate_listed_rows,
+    list_rows,
+    require_columns,
+)
 from draftmark.model.estimation.sources import prepare_pass
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_kernel
@@ -56,6 +63,18 @@ def select_base(grouping: Grouping, choice: StratumChoice) -> tuple[Grouping, np
     return grouping.select_groups(group_ids), groups.repeat(time_count) * time_count + cells % time_count, parts
 
 
+def locate_rows(grouping: Grouping, index: int, rows: SampleRows, indices: np.ndarray) -> np.ndarray:
+    """Return the cells of passing rows of the synopsis `index`. They are negative for groups that are not listed."""
+    stored, group_ids = grouping.view.synopses[index], np.zeros(len(indices), np.int64)
+    require_columns(stored, grouping.axes)
+    for axis, stride in grouping.strides.items():
+        group_ids += axis.find_positions(index, rows, indices) * stride if axis.name in stored.column_names else 0
+    groups = grouping.find_groups(group_ids)
+    if not grouping.time_axis:
+        return groups
+    return groups * grouping.time_group_count + grouping.time_axis.find_positions(index, rows, indices) - 1
+
+
 def collect_rows(
     grouping: Grouping,
     choice: StratumChoice,
@@ -70,24 +89,17 @@ def collect_rows(
     """
     view, index, (base, base_cells, _) = grouping.view, choice.synopsis_index, select_base(grouping, choice)
     is_listed = (base_groups := base.find_groups(choice.group_ids)) >= 0
-    scales, stored = np.zeros(len(base.group_ids)), view.synopses[index]
+    scales = np.zeros(len(base.group_ids))
     if not is_listed.any():
         return MatchedRows(np.empty(0, np.int64), np.empty(0), np.empty(0), np.zeros((grouping.cell_count, 3)))
     choice = choice._replace(strata=choice.strata[is_listed], group_ids=choice.group_ids[is_listed])
-    rows, indices, weights, stratum_scales = list_rows(view, choice, conditions, row_budget)
-    batches = evaluate_sample(view, index, rows, indices, conditions.predicate, operand)
-    matches, values = map(np.concatenate, zip(*batches, strict=True))
-    indices, group_ids = indices.take(matches), np.zeros(len(matches), np.int64)
-    require_columns(stored, grouping.axes)
-    for axis, stride in grouping.strides.items():
-        group_ids += axis.find_positions(index, rows, indices) * stride if axis.name in stored.column_names else 0
-    kept = ((cells := grouping.find_groups(group_ids)) >= 0).nonzero()[0]
-    if grouping.time_axis:
-        cells = cells * grouping.time_group_count + grouping.time_axis.find_positions(index, rows, indices) - 1
+    listed = list_rows(view, choice, conditions, row_budget)
+    (rows, indices, weights, stratum_scales), values = evaluate_listed_rows(view, index, listed, conditions, operand)
+    kept = ((cells := locate_rows(grouping, index, rows, indices)) >= 0).nonzero()[0]
     np.maximum.at(scales, base_groups[is_listed], stratum_scales)
     value, scales = describe_operand(view, index, conditions, operand), scales[base_cells // base.time_group_count]
     scales *= _limit_parts(grouping, choice) > 0
-    matched = MatchedRows(cells[kept], weights[matches[kept]], values[kept], np.outer(scales, _list_magnitudes(value)))
+    matched = MatchedRows(cells[kept], weights[kept], values[kept], np.outer(scales, _list_magnitudes(value)))
     if not id_column:
         return matched
     ids = decode_rows(view, index, rows, {id_column}, indices[kept])[0].chunk(0)

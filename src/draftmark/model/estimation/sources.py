@@ -8,15 +8,14 @@ import numpy as np
 from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.computed_columns import ComputedColumns
 from draftmark.model.estimation.conditions import Conditions
-from draftmark.model.estimation.filters import MAX_CONTROL_COUNT, ValueSet, compile_filters, convert_mask
+from draftmark.model.estimation.filters import MAX_CONTROL_COUNT, compile_filters
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
 from draftmark.model.estimation.integration import Selection
 from draftmark.model.estimation.operands import check_overflow, describe_operand, guess_moments
 from draftmark.model.estimation.packed_columns import Encoding, PackedColumn
 from draftmark.model.estimation.passes import PassRequest, Source
-from draftmark.model.estimation.sampled_rows import Operand, require_columns
+from draftmark.model.estimation.sampled_rows import Operand, list_value_sets, require_columns
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import TableView
 from draftmark.sql.aggregation import RowExpression
 
 
@@ -31,23 +30,6 @@ def _bind_column(value: ValueColumn, column: PackedColumn) -> ValueColumn:
         offset=column.encoding.offset,
         scale=1 / column.encoding.divisor if column.encoding.divisor else 0.0,
     )
-
-
-def _list_value_sets(
-    view: TableView, choice: StratumChoice, conditions: Conditions, names: list[str]
-) -> dict[str, ValueSet | None] | None:
-    """Return None if no row of the synopsis passes."""
-    stored, value_sets = view.synopses[choice.synopsis_index], dict[str, ValueSet | None].fromkeys(names)
-    for name in names:
-        if name not in stored.column_names:
-            if conditions.excludes_null(name):
-                return None
-        elif name in conditions.numbers:
-            value_sets[name] = conditions.numbers[name]
-        elif name in conditions.code_masks and name not in choice.columns:
-            code_map = view.get_dictionary(name).code_maps[choice.synopsis_index]
-            value_sets[name] = convert_mask(conditions.code_masks[name].take(code_map))
-    return value_sets
 
 
 def _list_parts(grouping: Grouping, choice: StratumChoice, conditions: Conditions) -> Iterator[tuple[int, Conditions]]:
@@ -75,7 +57,7 @@ def _list_sources(
         strata, groups = choice.strata, grouping.find_groups(choice.group_ids + offset)
         if groups.min() < 0:
             strata, groups = strata[groups >= 0], groups[groups >= 0]
-        value_sets = _list_value_sets(view, choice, own_conditions, names) if len(strata) else None
+        value_sets = list_value_sets(view, choice, own_conditions, names) if len(strata) else None
         if value_sets is None or (filters := compile_filters(stored, stored_set, value_sets, count)) is None:
             continue
         if computed and expression:

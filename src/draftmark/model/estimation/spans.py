@@ -110,6 +110,25 @@ def _write_vectors(first: int, index: int, stop_index: int, state: int, vectors:
 
 
 @compile_helper
+def count_vectors(start: int, stop: int) -> int:
+    return (stop - 1) // LANE_COUNT + 1 - start // LANE_COUNT
+
+
+@compile_helper
+def _mask_ends(start: int, stop: int, vectors: np.ndarray) -> None:
+    first_lanes, last_lanes = _ALL_LANES << (start & (LANE_COUNT - 1)), _ALL_LANES >> (-stop & (LANE_COUNT - 1))
+    vectors[0].lanes = first_lanes
+    vectors[np.uint64(len(vectors) - 1)].lanes = last_lanes & first_lanes if len(vectors) == 1 else last_lanes
+
+
+@compile_helper
+def fill_uniform_vectors(start: int, stop: int, vectors: np.ndarray) -> None:
+    """Describe the `vectors` of the nonempty span [`start`, `stop`), whose rows all have the state 0."""
+    _write_vectors(start // LANE_COUNT, np.int64(0), len(vectors), 0, vectors)
+    _mask_ends(start, stop, vectors)
+
+
+@compile_helper
 def _fill_vectors(sample: ScannedSample, window: Any, start: int, stop: int, vectors: np.ndarray) -> None:
     """Describe the `vectors` of the nonempty span [`start`, `stop`)."""
     first, count, ranks, index = start // LANE_COUNT, len(vectors), window.ranks, 0
@@ -121,9 +140,7 @@ def _fill_vectors(sample: ScannedSample, window: Any, start: int, stop: int, vec
             _write_vectors(first, index + 1, last_index, state, vectors)
             index = last_index
     _write_vectors(first, index, count, 0 if is_uniform else MIXED, vectors)
-    first_lanes, last_lanes = _ALL_LANES << (start & (LANE_COUNT - 1)), _ALL_LANES >> (-stop & (LANE_COUNT - 1))
-    vectors[0].lanes = first_lanes
-    vectors[np.uint64(count - 1)].lanes = last_lanes & first_lanes if count == 1 else last_lanes
+    _mask_ends(start, stop, vectors)
 
 
 @compile_helper
@@ -167,7 +184,7 @@ def _list_spans(
             span = spans[np.uint64(span_count)]
             span[0], span[1], span[2], span[3] = start, stop, record.window, vector_count
             span_count += start < stop
-            vector_count += (start < stop) * ((stop - 1) // LANE_COUNT + 1 - start // LANE_COUNT)
+            vector_count += (start < stop) * count_vectors(start, stop)
         read.stop_vector = vector_count
     return read_count, span_count, vector_count
 

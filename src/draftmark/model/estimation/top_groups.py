@@ -1,4 +1,4 @@
-"""The largest groups of a count or a sum: skips groups by hard limits, and selects the values of an identifier."""
+"""The largest groups of a count or a sum: skips groups by upper bounds, and selects the values of an identifier."""
 
 from dataclasses import replace
 
@@ -11,12 +11,20 @@ from draftmark.model.estimation.cell_state import MAX_ROWS, MAX_SUM, MODEL_ROWS,
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.intervals import solve_distance
-from draftmark.model.estimation.operands import can_be_null, choose_operand
+from draftmark.model.estimation.intervals import shrink_miss_rate, solve_distance
+from draftmark.model.estimation.operands import can_be_null, choose_operand, describe_operand
 from draftmark.model.estimation.passes import outline_cells
-from draftmark.model.estimation.sampled_rows import Operand
-from draftmark.model.estimation.scattered_rows import collect_rows, select_base, share_row_budget
+from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows
+from draftmark.model.estimation.scattered_rows import (
+    DECODED_ROW_COST,
+    collect_rows,
+    locate_rows,
+    select_base,
+    share_row_budget,
+)
 from draftmark.model.estimation.sources import prepare_pass
+from draftmark.model.jit import compile_kernel
+from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.sql.aggregation import And, ColumnKey, GroupEstimates, Measure, RangeCondition, TopGroups
 from draftmark.sql.execution.precision import convert_to_floats
 from draftmark.sql.planning.predicate_algebra import ALL_ROWS
@@ -24,12 +32,24 @@ from draftmark.storage_types import StorageType
 
 _CANDIDATE_FACTOR, _EXTRA_CANDIDATE_COUNT = 3, 20
 _MIN_PRUNED_FACTOR = 4  # With fewer groups per candidate, a second round costs more than pruning saves.
-_GUESS_SHARE = 0.5  # Of the models' value of the last top group. The first round has the groups whose limits reach it.
-_LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals.
+_GUESS_SHARE = 0.7  # Of the guess for the last top group. The first round has the groups whose limits reach it.
+_LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals. A further 1 covers integer bounds, which round outward.
+_NO_ROWS = np.empty(0, np.int64), np.empty(0), np.empty(0)
+_MAX_SCREEN_COUNT = 2
+_SCREEN_SHARE = 0.2  # Of the last top group's total. It is the screen's bound for a group without sampled rows.
+_SCREEN_BUDGET_SHARE = 0.3
+_MODEL_SHARE = 0.2  # Of the guess of a screened group. It orders those with equal sampled totals.
 
 
-def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, np.ndarray]:
-    """Return a limit on the sum of the column `name`, or else on a count, in each cell of a group, and a guess."""
+def _take_largest_cells(grouping: Grouping, values: np.ndarray) -> np.ndarray:
+    return values.reshape(len(grouping.group_ids), -1).max(1, initial=0) if grouping.time_axis else values
+
+
+def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, np.ndarray, float]:
+    """Return a limit on the sum of the column `name`, or else on a count, in each cell of a group, and a guess.
+
+    Also guess the share of the possible rows that match.
+    """
     conditions = grouping.conditions._replace(remainder=())
     choices = grouping.get_choices(grouping.conditions)
     closed = [choice for choice in choices if not choice.open_axes]
@@ -38,9 +58,8 @@ def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, n
         base, cells, _ = select_base(grouping, choice)
         outlines += outline_cells(prepare_pass(base, [choice._replace(open_axes={})], conditions, name, ()))[cells]
     limits, guesses = outlines[:, MAX_SUM if name else MAX_ROWS], outlines[:, MODEL_SUM if name else MODEL_ROWS]
-    if grouping.time_axis:
-        limits, guesses = (each.reshape(len(grouping.group_ids), -1).max(1, initial=0) for each in (limits, guesses))
-    return limits * _LIMIT_MARGIN + 1, guesses  # Integer bounds round outward.
+    pass_rate = outlines[:, MODEL_ROWS].sum() / max(outlines[:, MAX_ROWS].sum(), 1)
+    return _take_largest_cells(grouping, limits * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, guesses), pass_rate
 
 
 def _is_rankable(grouping: Grouping, top: TopGroups, measure: Measure, operand: Operand) -> bool:
@@ -66,20 +85,113 @@ def _find_leaders(groups: GroupEstimates, top: TopGroups) -> tuple[np.ndarray, n
     return estimates[is_leader], lows[is_leader]
 
 
+def _find_rank_value(values: np.ndarray, rank: int) -> float:
+    return float(np.partition(values, -rank)[-rank])
+
+
+def _bound_totals(
+    evaluation: Evaluation,
+    top: TopGroups,
+    indices: np.ndarray,
+    count: int,
+    addends: np.ndarray,
+    weights: np.ndarray,
+    max_weighted: float,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the total of the weighted `addends` of each of `count` `indices`, and upper bounds.
+
+    Those of all top groups hold together at the rate of one interval.
+    """
+    totals, variances = (
+        np.bincount(indices, addends, count),
+        np.bincount(indices, addends**2 * (1 - 1 / weights), count),
+    )
+    return totals, totals + _solve_distances(_compute_joint_quantile(evaluation, top) ** 2, variances, max_weighted)
+
+
+def _compute_joint_quantile(evaluation: Evaluation, top: TopGroups) -> float:
+    return shrink_miss_rate(evaluation.quantile, 1 / top.group_count)
+
+
+@compile_kernel
+def _solve_distances(square: float, variances: np.ndarray, max_weighted: float) -> np.ndarray:
+    return np.array([solve_distance(square, variance, max_weighted, 0.0) for variance in variances])
+
+
+@np.errstate(all="ignore")
+def _screen_groups(
+    evaluation: Evaluation, grouping: Grouping, top: TopGroups, name: str | None, threshold: float, row_budget: float
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return upper bounds and estimates by group, from as few sampled rows as `threshold` needs.
+
+    It reads the rows of all groups together, so its cost does not depend on their number.
+    """
+    view, conditions, parts, max_weighted = grouping.view, grouping.conditions, [_NO_ROWS], 0.0
+    if (measure_filter := evaluation.aggregation.measures[top.measure_index].filter) != ALL_ROWS:
+        conditions = compile_conditions(view, And((evaluation.aggregation.predicate, measure_filter)))
+    choices = Grouping(view, (), conditions).get_choices(conditions)
+    row_counts = [view.synopses[choice.synopsis_index].row_count for choice in choices]
+    for choice, row_count in zip(choices, row_counts, strict=True):
+        index, value = choice.synopsis_index, describe_operand(view, choice.synopsis_index, conditions, name)
+        magnitude = max(min(value.max_scaled_positive, value.max_match), 0.0) if name else 1.0
+        fraction = _compute_joint_quantile(evaluation, top) ** 2 * magnitude / max(_SCREEN_SHARE * threshold, 1e-300)
+        min_level = int(np.count_nonzero(fraction <= FRACTIONS[1:]))
+        listed = list_rows(view, choice, conditions, row_budget * row_count / sum(row_counts), min_level)
+        listed, values = evaluate_listed_rows(view, index, listed, conditions, name)
+        parts.append((locate_rows(grouping, index, listed.rows, listed.indices), listed.weights, values))
+        max_weighted = max(max_weighted, magnitude * listed.scales.max())
+    cells, weights, values = map(np.concatenate, zip(*parts, strict=True))
+    addends = weights * np.nan_to_num(values)
+    totals, highs = _bound_totals(
+        evaluation, top, cells.clip(-1) + 1, grouping.cell_count + 1, addends, weights, max_weighted
+    )
+    return _take_largest_cells(grouping, highs[1:] * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, totals[1:])
+
+
+def _estimate_likely_leaders(
+    evaluation: Evaluation,
+    grouping: Grouping,
+    top: TopGroups,
+    limits: np.ndarray,
+    guesses: np.ndarray,
+    contender_count: int,
+) -> GroupEstimates:
+    """Omit all but the groups with the largest `guesses`, and allow for that selection in the intervals."""
+    count = _CANDIDATE_FACTOR * top.group_count
+    others, candidates = np.split(guesses.argpartition(-count), [-count])
+    evaluation.quantile = shrink_miss_rate(evaluation.quantile, count / contender_count)
+    groups = evaluation.estimate_groups(grouping.select_groups(grouping.group_ids[np.sort(candidates)]))
+    return replace(groups, selection_error=_compute_selection_error(groups, top, limits[others].max()))
+
+
+def _compute_selection_error(groups: GroupEstimates, top: TopGroups, other_high: float) -> float:
+    estimates, lows = _find_leaders(groups, top)
+    return float(((other_high - lows) / np.abs(estimates)).max(initial=0)) if estimates.min() > 0 else np.inf
+
+
 def estimate_top_groups(evaluation: Evaluation, grouping: Grouping, top: TopGroups) -> GroupEstimates:
-    """Return all groups whose hard limit reaches the lower bound of a top group."""
+    """Return all groups whose upper bound reaches the lower bound of a top group, if the effort allows."""
     measure = evaluation.aggregation.measures[top.measure_index]
     operand = choose_operand(evaluation.view, measure) if measure.function == "sum" else None
     count = _CANDIDATE_FACTOR * top.group_count + _EXTRA_CANDIDATE_COUNT
     is_prunable = top.group_count and _MIN_PRUNED_FACTOR * count < len(grouping.group_ids)
     if not (is_prunable and isinstance(operand, str | None) and _is_rankable(grouping, top, measure, operand)):
         return evaluation.estimate_groups(grouping)
-    (limits, guesses), parts = _outline_groups(grouping, operand), list[GroupEstimates]()
-    threshold = _GUESS_SHARE * np.partition(guesses, -top.group_count)[-top.group_count]
-    if not (is_new := ~(limits < threshold) & (threshold > 0)).any():
-        is_new = ~(limits < np.partition(limits, -count)[-count])
+    limits, guesses, pass_rate = _outline_groups(grouping, operand)
+    row_budget = evaluation.effort.sampled_row_budget * _SCREEN_BUDGET_SHARE / (1 + DECODED_ROW_COST * pass_rate)
+    threshold, previous_threshold = _find_rank_value(guesses, top.group_count), np.inf
+    # Dependent filters can make the guess far too high, so that the first sample is too small.
+    for _ in range(_MAX_SCREEN_COUNT):
+        if np.count_nonzero(limits >= _GUESS_SHARE * threshold) <= 2 * count or threshold >= previous_threshold / 2:
+            break
+        highs, totals = _screen_groups(evaluation, grouping, top, operand, threshold, row_budget)
+        limits, guesses = np.fmin(limits, highs), totals + _MODEL_SHARE * (guesses - totals)
+        threshold, previous_threshold = _find_rank_value(totals, top.group_count), threshold
+    is_new, parts = ~(limits < min(_GUESS_SHARE * threshold, _find_rank_value(limits, top.group_count))), []
     is_done = is_new
     while is_new.any():
+        if (contender_count := np.count_nonzero(is_done)) > max(evaluation.effort.max_contender_count, count):
+            return _estimate_likely_leaders(evaluation, grouping, top, limits, guesses, int(contender_count))
         parts.append(evaluation.estimate_groups(grouping.select_groups(grouping.group_ids[is_new])))
         groups = concatenate_groups(parts)
         is_new = ~(is_done | (limits < _find_leaders(groups, top)[1].min()))
@@ -111,12 +223,10 @@ def estimate_frequent_values(evaluation: Evaluation, top: TopGroups) -> GroupEst
     )
     addends = weights * (np.nan_to_num(values) if measure.function == "sum" else ~np.isnan(values))
     ids, indices = np.unique(ids, return_inverse=True)
-    totals, variances = np.bincount(indices, addends), np.bincount(indices, addends**2 * (1 - 1 / weights))
-    others, candidates = np.split(totals.argsort(), [max(len(ids) - count, 0)])
     max_weighted = max(part.max_weighted[0, 2 * (measure.function == "sum")] for part in parts)
-    # The upper bound of any other value, with or without sampled rows.
-    distance = solve_distance(evaluation.quantile**2, variances[others].max(initial=0), max_weighted, 0.0)
-    other_high = totals[others].max(initial=0) + distance
+    totals, highs = _bound_totals(evaluation, top, indices, len(ids) + 1, addends, weights, max_weighted)
+    others, candidates = np.split(totals[:-1].argsort(), [max(len(ids) - count, 0)])
+    other_high = highs[others].max(initial=highs[-1])  # The last stands for the values without sampled rows.
     if len(candidates) < top.group_count or other_high >= totals[candidates[-top.group_count]]:
         return None
     ranges = tuple((value, value + 1) for value in np.sort(ids[candidates]).tolist())
@@ -125,6 +235,4 @@ def estimate_frequent_values(evaluation: Evaluation, top: TopGroups) -> GroupEst
         view, msgspec.structs.replace(aggregation, predicate=predicate), evaluation.quantile, evaluation.effort
     )
     groups = selected.estimate_groups(Grouping(view, aggregation.group_keys, compile_conditions(view, predicate)))
-    estimates, lows = _find_leaders(groups, top)
-    selection_error = ((other_high - lows) / np.abs(estimates)).max(initial=0) if estimates.min() > 0 else np.inf
-    return replace(groups, is_scan_preferred=True, selection_error=float(selection_error))
+    return replace(groups, is_scan_preferred=True, selection_error=_compute_selection_error(groups, top, other_high))
