@@ -4,12 +4,14 @@ from collections import defaultdict
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
+from draftmark.errors import DraftmarkError
 from draftmark.model.estimation import answers
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking
 from draftmark.model.estimation.axes import convert_from_ordinals, list_occupied_bins
 from draftmark.model.estimation.cell_state import HIGH, LOW, ROWS, SUM, VALUES
-from draftmark.model.estimation.conditions import compile_conditions
+from draftmark.model.estimation.conditions import compile_conditions, merge_ranges
 from draftmark.model.estimation.distributions import bound_distribution
 from draftmark.model.estimation.grouping import Grouping, check_group_count
 from draftmark.model.estimation.intervals import MEAN
@@ -35,6 +37,7 @@ from draftmark.sql.planning.predicate_algebra import ALL_ROWS
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 _BATCH_CELL_COUNT = 1 << 16
+_BATCH_RANGE_COUNT = 4096
 _RANGES_PER_CELL = 16  # So many slices cost as much as a cell.
 _RESULT_BYTES = 48  # Of one key or measure of one group.
 _TARGETS = {"count": VALUES, "sum": SUM, "avg": MEAN, "stddev": MEAN}
@@ -92,6 +95,8 @@ class Evaluation:
     def estimate_groups(self, grouping: Grouping) -> GroupEstimates:
         """Return those groups of `grouping` that may have a row."""
         range_count = len(grouping.time_axis.pieces if grouping.time_axis else grouping.conditions.time_ranges)
+        if grouping.time_group_count > 1 and range_count > _BATCH_RANGE_COUNT:
+            return self._estimate_time_batches(grouping)
         group_size = max(grouping.time_group_count, range_count // _RANGES_PER_CELL, 1)
         group_ids, step = grouping.group_ids, max(_BATCH_CELL_COUNT // group_size, 1)
         starts, parts, measure_count = range(0, len(group_ids), step), [], len(self.aggregation.measures)
@@ -106,6 +111,39 @@ class Evaluation:
             )
             check_group_count(group_count := sum(part.group_count for part in parts))
             check_cell_count(group_count, measure_count)
+        return answers.concatenate_groups(parts)
+
+    def _estimate_time_batches(self, grouping: Grouping) -> GroupEstimates:
+        """Each range of time takes about 2 KB for every tier of every synopsis."""
+        axis, parts, measure_count = grouping.time_axis, [], len(self.aggregation.measures)
+        assert axis is not None
+        if measure_count > 1:
+            try:
+                check_cell_count(grouping.cell_count, measure_count)
+            except DraftmarkError:  # Counting the groups first refuses the query sooner.
+                counting = replace(self.aggregation, measures=(Measure("count"),), top_groups=None)
+                counts = Evaluation(self.view, counting, self.quantile, self.effort).estimate_groups(grouping)
+                check_cell_count(counts.group_count, measure_count)
+        step = max(_BATCH_RANGE_COUNT * grouping.time_group_count // len(axis.pieces), 1)
+        order = ((axis.positions - 1) // step).argsort(kind="stable")
+        batches = np.split(axis.pieces[order], np.flatnonzero(np.diff((axis.positions[order] - 1) // step)) + 1)
+        forecast = ModelForecast(len(batches), f"{measure_count} aggregates of {grouping.cell_count:,} groups")
+        budget = self.effort.sampled_row_budget * max(len(self._passes), 1) / len(batches)
+        for pieces in batches:
+            ranges = tuple((low, high + 1) for low, high in merge_ranges(pieces).tolist())
+            predicate = And((self.aggregation.predicate, RangeCondition(axis.name, ranges)))
+            aggregation = replace(self.aggregation, predicate=predicate, top_groups=None)
+            evaluation = Evaluation(
+                self.view, aggregation, self.quantile, self.effort._replace(sampled_row_budget=budget)
+            )
+            batch = Grouping(self.view, aggregation.group_keys, compile_conditions(self.view, predicate))
+            parts.append(
+                evaluation.estimate_groups(batch.select_groups(np.intersect1d(batch.group_ids, grouping.group_ids)))
+            )
+            self.read_row_count += evaluation.read_row_count
+            check_group_count(group_count := sum(part.group_count for part in parts))
+            check_cell_count(group_count, measure_count)
+            forecast.finish_step()
         return answers.concatenate_groups(parts)
 
     def _estimate_batch(self, grouping: Grouping, effort: Effort, forecast: ModelForecast) -> GroupEstimates:

@@ -55,6 +55,12 @@ def solve_distance(square: float, variance: float, slope: float, curvature: floa
     return distance if leading > 0 and distance < np.inf else np.inf
 
 
+def solve_distances(square: float, variances: np.ndarray, slope: float) -> np.ndarray:
+    """Return `solve_distance` without curvature for each of `variances`."""
+    half = square * slope / 2
+    return half + np.sqrt(half * half + square * variances)
+
+
 @compile_helper
 def _sum_predictions(coefficients: np.ndarray, totals: np.ndarray, target: int) -> float:
     total = 0.0

@@ -110,9 +110,10 @@ def _integrate_source(
     outlines: np.ndarray = _NO_OUTLINES,
 ) -> _Scan:
     stored_set, range_count = source.stored_set, MAX_PIECE_COUNT * len(ranges.groups)
-    windows = np.empty(len(stored_set.grids.tiers) * range_count, WINDOW)
-    slices = np.empty(len(source.selection.strata) * range_count, SLICE)
-    charge_bytes(slices.nbytes // MAX_PIECE_COUNT, "the strata of the groups")
+    tier_count, stratum_count = len(stored_set.grids.tiers), len(source.selection.strata)
+    range_bytes = tier_count * WINDOW.itemsize + stratum_count * SLICE.itemsize
+    charge_bytes(len(ranges.groups) * range_bytes, "the strata of the groups")
+    windows, slices = np.empty(tier_count * range_count, WINDOW), np.empty(stratum_count * range_count, SLICE)
     inputs = stored_set.grids, source.stored.time_profile, source.filters, source.value, source.selection, ranges
     slice_count = integrate_grids(*inputs, windows, slices, cells, feature_totals, outlines)
     rank_windows(stored_set.sample.times, slices[:slice_count], windows)

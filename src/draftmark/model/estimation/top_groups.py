@@ -11,7 +11,7 @@ from draftmark.model.estimation.cell_state import MAX_ROWS, MAX_SUM, MODEL_ROWS,
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.intervals import shrink_miss_rate, solve_distance
+from draftmark.model.estimation.intervals import shrink_miss_rate, solve_distances
 from draftmark.model.estimation.operands import can_be_null, choose_operand, describe_operand
 from draftmark.model.estimation.passes import outline_cells
 from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows
@@ -23,7 +23,6 @@ from draftmark.model.estimation.scattered_rows import (
     share_row_budget,
 )
 from draftmark.model.estimation.sources import prepare_pass
-from draftmark.model.jit import compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.sql.aggregation import And, ColumnKey, GroupEstimates, Measure, RangeCondition, TopGroups
 from draftmark.sql.execution.precision import convert_to_floats
@@ -106,16 +105,11 @@ def _bound_totals(
         np.bincount(indices, addends, count),
         np.bincount(indices, addends**2 * (1 - 1 / weights), count),
     )
-    return totals, totals + _solve_distances(_compute_joint_quantile(evaluation, top) ** 2, variances, max_weighted)
+    return totals, totals + solve_distances(_compute_joint_quantile(evaluation, top) ** 2, variances, max_weighted)
 
 
 def _compute_joint_quantile(evaluation: Evaluation, top: TopGroups) -> float:
     return shrink_miss_rate(evaluation.quantile, 1 / top.group_count)
-
-
-@compile_kernel
-def _solve_distances(square: float, variances: np.ndarray, max_weighted: float) -> np.ndarray:
-    return np.array([solve_distance(square, variance, max_weighted, 0.0) for variance in variances])
 
 
 @np.errstate(all="ignore")
