@@ -18,6 +18,32 @@ class TlsConfig:
     ca_file: Path
 
 
+@dataclass(frozen=True, kw_only=True)
+class LdapConfig:
+    """docs/sign-in.md describes the fields of this and of OidcConfig."""
+
+    url: str
+    base_dn: str
+    group_base_dn: str
+    ca_file: Path | None = None
+    user_dn: str = ""
+    user_filter: str = "(uid={user})"
+    bind_dn: str = ""
+    bind_password: str = field(default="", repr=False)
+    group_filter: str = "(|(member={dn})(uniqueMember={dn})(memberUid={user}))"
+    cache_s: float = 5
+    session_s: float = 8 * 3600
+
+
+@dataclass(frozen=True, kw_only=True)
+class OidcConfig:
+    issuer: str
+    audience: str
+    ca_file: Path | None = None
+    user_claim: str = "preferred_username"
+    groups_claim: str = "groups"
+
+
 @dataclass(frozen=True)
 class CoordinatorConfig:
     kind: CoordinatorKind
@@ -56,3 +82,6 @@ class GatewayConfig(ProcessConfig):
     # memory and downloads. It is off because that first query waits for the download (journal/controller-takeover.md).
     loads_models_lazily: bool = False
     process_index: int = 0  # Among the gateways that one command starts.
+    ldap: LdapConfig | None = None
+    oidc: OidcConfig | None = None
+    group_roles: tuple[tuple[str, str], ...] = ()  # (group, role). Without any, a group maps to the role of its name.

@@ -87,6 +87,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     dropped_tick: int = 0  # At the last reconciliation, the highest tick through which a shard had dropped the rows.
     # Whether a version after 0.4.0 created the table: each piece then has its key, and each file its partition values.
     has_complete_keys: bool = False
+    owner_id: str = ""  # See gateway.users.derive_owner_id. Empty if a version up to 0.4.0 created the table.
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""

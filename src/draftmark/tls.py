@@ -1,7 +1,9 @@
 """SSL contexts for listeners and clients."""
 
+import ipaddress
 import logging
 import ssl
+from urllib.parse import urlsplit
 from weakref import WeakKeyDictionary
 
 from draftmark.config import TlsConfig
@@ -9,6 +11,22 @@ from draftmark.config import TlsConfig
 logger = logging.getLogger(__name__)
 
 _CONTEXTS: WeakKeyDictionary[ssl.SSLContext, TlsConfig] = WeakKeyDictionary()
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_protected_url(text: str) -> bool:
+    """Return whether a request to this URL is encrypted or stays on this host."""
+    try:
+        url = urlsplit(text)
+    except ValueError:
+        return False
+    return bool(url.hostname) and (url.scheme == "https" or (url.scheme == "http" and is_loopback(url.hostname or "")))
 
 
 def create_server_context(tls: TlsConfig | None, *, require_client_certificate: bool = False) -> ssl.SSLContext | None:

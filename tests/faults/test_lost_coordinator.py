@@ -112,6 +112,9 @@ def change_catalog(session):
         "REVOKE ALL ON changed FROM ann",
         "DROP USER bob",
         "ALTER ROLE ann SET draftmark.confidence = 0.99",
+        "CREATE ROLE analysts",
+        "GRANT SELECT ON changed TO analysts",
+        "GRANT analysts TO ann",
     ):
         session.run_query(sql)
     run_query(session, "DELETE FROM changed WHERE k >= 100")
@@ -124,6 +127,8 @@ def verify_catalog(session):
     assert "unknown_table" in send_until_answered(lambda: session.post_query("SELECT COUNT(*) FROM dropped")).text
     expected_users = [["ann", "restricted", "SELECT ON events"], ["draftmark", "admin", ""]]
     assert run_query(session, "SHOW USERS")["rows"] == expected_users
+    assert run_query(session, "SHOW ROLES")["rows"] == [["analysts", "restricted", "SELECT ON changed", "", "ann"]]
+    assert all(table["owner_id"] for table in send_until_answered(lambda: session.get("/v1/tables")).json()["tables"])
     assert exchange_position(session)["end_offset"] == 42
     request = {"json": {"sql": "SHOW USERS"}, "headers": {"Authorization": f"Bearer ann:{PASSWORD}"}}
     assert send_until_answered(lambda: session.post("/v1/query", **request)).json()["confidence"] == 0.99

@@ -1,6 +1,5 @@
 """`draftmark node` and `draftmark gateway`: foreground processes for real servers."""
 
-import ipaddress
 import os
 import re
 import signal
@@ -13,12 +12,14 @@ from typing import Any
 import click
 
 from draftmark.cli.options import DIRECTORY, EXISTING_FILE, Command, add_connection_options
+from draftmark.cli.sign_in import add_sign_in_options
 from draftmark.cluster.certificates import select_certified_name
 from draftmark.cluster.credentials import read_secret_file
 from draftmark.cluster.local import MAX_NODE_COUNT
 from draftmark.cluster.runtime import SERVER_ENVIRONMENT, ServerConfig
 from draftmark.cluster.supervisor import run_servers
 from draftmark.config import MAX_GATEWAY_COUNT, GatewayConfig, NodeConfig, ProcessConfig
+from draftmark.tls import is_loopback
 
 _PORT = click.IntRange(1, 65535)
 
@@ -86,6 +87,7 @@ def node(
     "--postgres-port", type=_PORT, default=5433, show_default=True, help="First of --count consecutive ports."
 )
 @click.option("--lazy-models", is_flag=True, help="Load a table's models at its first query; for ingest gateways.")
+@add_sign_in_options
 @_add_server_options
 def gateway(
     config: ProcessConfig,
@@ -95,6 +97,7 @@ def gateway(
     http_port: int,
     postgres_port: int,
     lazy_models: bool,
+    sign_in_fields: dict[str, Any],
     log_directory: Path | None,
     **options: Any,
 ) -> None:
@@ -102,9 +105,12 @@ def gateway(
     if abs(http_port - postgres_port) < count:
         raise click.UsageError(f"the {count} ports from --http-port and from --postgres-port overlap")
     fields = _build_common_fields(config, max(http_port, postgres_port) + count - 1, **options)
+    if sign_in_fields["ldap"] and config.tls is None and not is_loopback(fields["listen_host"]):
+        raise click.UsageError("--ldap-url needs --tls-directory, because clients send their passwords to the gateway")
     configs = [
         GatewayConfig(
             **fields,
+            **sign_in_fields,
             gateway_id=f"{fields['host_id']}-gateway-{http_port + index}",
             cache_directory=cache_directory,
             http_port=http_port + index,
@@ -123,18 +129,11 @@ def _build_common_fields(
 ) -> dict[str, Any]:
     if last_port > 65535:
         raise click.UsageError(f"the last port would be {last_port}, above 65535")
-    if config.tls is None and not allow_plaintext and not _is_loopback(listen_host):
+    if config.tls is None and not allow_plaintext and not is_loopback(listen_host):
         raise click.UsageError(
             f"--listen-host {listen_host} is not loopback: pass --tls-directory or --allow-plaintext"
         )
     return vars(config) | {"host_id": host_id or config.host_id, "listen_host": listen_host}
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _run_in_server_environment(configs: Sequence[ServerConfig], log_directory: Path | None) -> None:

@@ -108,6 +108,8 @@ class User:
     user_id: bytes = b""
     password_salt: bytes = b""  # Identifies the password that it presented.
     grants: Grants = frozenset()
+    mapped_roles: frozenset[str] | None = None  # From its groups, if an identity provider authenticated it.
+    expires_at_s: float | None = None  # Since the Unix epoch.
 
 
 class Gateway(Protocol):
@@ -117,11 +119,16 @@ class Gateway(Protocol):
         """Return the user of the cluster token, or of a token of the form NAME:PASSWORD."""
         ...
 
-    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials]:
+    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials | None]:
         """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count).
 
         An unknown user gets credentials too, so that it goes through the same exchange as a wrong password.
+        With an LDAP directory it gets none, and needs `authenticate_password`.
         """
+        ...
+
+    async def authenticate_password(self, user_name: str, password: str, client_host: str) -> User:
+        """Return the user of a new session, whose password the LDAP directory has accepted."""
         ...
 
     async def refresh_user(self, user: User) -> User:

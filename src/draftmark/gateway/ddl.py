@@ -14,13 +14,14 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import User, UserSettings
 from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.request_settings import check_setting_name, normalize_setting
+from draftmark.gateway.roles import create_role_record, plan_membership_writes
 from draftmark.gateway.sql_views import (
     check_dependent_views,
     check_name_is_free,
     plan_dependent_drops,
     plan_view_writes,
 )
-from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
+from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, derive_owner_id, require_owner
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import (
     AddColumn,
@@ -28,6 +29,7 @@ from draftmark.sql.parsing.statements import (
     AlterUser,
     CatalogStatement,
     ChangeGrants,
+    ChangeMemberships,
     CreateTable,
     CreateUser,
     CreateView,
@@ -35,6 +37,7 @@ from draftmark.sql.parsing.statements import (
     DropTable,
     DropUser,
     DropView,
+    GrantStatement,
     RenameColumn,
     RenameTable,
     SetTableOptions,
@@ -65,6 +68,8 @@ _COMMANDS: dict[type, tuple[str, Role]] = {
 
 def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
     """Return the command tag and the required role. Only an admin may discard data."""
+    if isinstance(statement, ChangeMemberships):
+        return f"{statement.command} ROLE", "admin"
     if isinstance(statement, ChangeGrants):
         return statement.command, "admin"
     if isinstance(statement, RenameTable) and statement.requires_view:
@@ -98,7 +103,7 @@ async def _commit_statement(catalog: Catalog, statement: CatalogStatement, user:
         )
         await catalog.commit_change(plan_writes, deadline - time.monotonic(), invalidates_copies)
     except DraftmarkError as error:
-        names = statement.user_names if isinstance(statement, ChangeGrants) else ()
+        names = statement.user_names if isinstance(statement, GrantStatement) else ()
         if error.code is not ErrorCode.LIMIT_EXCEEDED or len(names) < 2:
             raise
         for half in (names[::2], names[1::2]):
@@ -115,6 +120,8 @@ def _plan_writes(catalog: Catalog, statement: CatalogStatement, user: User) -> M
         return _plan_table_writes(catalog, statement, user)
     if isinstance(statement, ChangeGrants):
         return _plan_grant_writes(catalog, statement)
+    if isinstance(statement, ChangeMemberships):
+        return plan_membership_writes(catalog.users, statement)
     return _plan_user_writes(catalog, statement)
 
 
@@ -138,7 +145,16 @@ def _plan_table_writes(
             return {}
         check_name_is_free(catalog.relations, name)
         check_table_limit(catalog, 1)
-        return {key: encode_record(replace(statement.schema, table_id=uuid.uuid4().hex[:16], has_complete_keys=True))}
+        return {
+            key: encode_record(
+                replace(
+                    statement.schema,
+                    table_id=uuid.uuid4().hex[:16],
+                    has_complete_keys=True,
+                    owner_id=derive_owner_id(user),
+                )
+            )
+        }
     if name in catalog.relations.views:
         raise build_invalid_error(f'"{name}" is a view, not a table')
     if isinstance(statement, DropTable) and existing:
@@ -148,6 +164,7 @@ def _plan_table_writes(
     if existing is None:
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
     assert not isinstance(statement, DropTable)
+    require_owner(user, existing)
     if isinstance(statement, RenameTable):
         check_name_is_free(catalog.relations, statement.new_name)
     altered = alter_table(existing, statement)
@@ -163,16 +180,21 @@ def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | Drop
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'user "{name}" is the cluster token, and cannot be changed')
     if isinstance(statement, CreateUser):
         if user:
-            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'user "{name}" already exists')
+            kind = "role" if user.is_group else "user"
+            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'{kind} "{name}" already exists')
         if ":" in name:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "a user name cannot contain a colon")
         check_user_limit(catalog, 1)
+        if statement.password is None:
+            return {key: encode_record(create_role_record(name, statement.role))}
         return {key: encode_record(UserRecord(name, statement.role, create_credentials(statement.password)))}
     if isinstance(statement, DropUser) and (user or statement.if_exists):
         return {key: None}
     if user is None:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'user "{name}" does not exist')
     assert isinstance(statement, AlterUser)
+    if statement.password is not None and user.is_group:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'role "{name}" cannot sign in, so it takes no password')
     if statement.password is not None and not user.verify_password(statement.password):  # A new salt ends sessions.
         user = replace(user, credentials=create_credentials(statement.password))
     if statement.setting is not None:

@@ -21,6 +21,7 @@ from draftmark.fair_share import ResultT
 from draftmark.gateway.admission import BacklogEntry, CapacityLimit, QueryAdmission
 from draftmark.gateway.api import PreparedInsert, QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
+from draftmark.gateway.authentication import Authenticator
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog, describe_command
 from draftmark.gateway.deletion import RowDeleter
@@ -43,6 +44,7 @@ from draftmark.gateway.queries import (
 )
 from draftmark.gateway.query_log import QUERIES_SCHEMA, QueryLog
 from draftmark.gateway.refinement import Refiner
+from draftmark.gateway.roles import ROLES_SCHEMA, describe_roles
 from draftmark.gateway.scan_planner import ScanPlanner
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.select_driver import run_select
@@ -55,11 +57,9 @@ from draftmark.gateway.stream_positions import StreamPositions
 from draftmark.gateway.users import (
     USERS_SCHEMA,
     can_see_table,
-    create_decoy_credentials,
     describe_users,
     require_privilege,
     require_role,
-    update_user,
 )
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
@@ -109,6 +109,7 @@ class GatewayService:
         self.metrics = GatewayMetrics()
         self._context = context
         self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token, shared_reads.catalog_version)
+        self._authenticator = Authenticator(self._catalog, context.gateway_config)
         self._shard_client = ShardClient(context)
         self._admission = QueryAdmission(shared_reads.view)
         self._view_cache = ViewCache(context, shared_reads.view, self._admission.is_busy)
@@ -140,6 +141,7 @@ class GatewayService:
     async def serve(self) -> AsyncIterator[None]:
         """Enter once a view and the catalog are loaded, and run the background tasks until exit."""
         async with AsyncExitStack() as stack:
+            stack.callback(self._authenticator.close)
             stack.callback(self._engines.scanner.close)
             stack.callback(self._exporter.executor.close)
             stack.callback(self._engines.model_executor.close)
@@ -165,19 +167,16 @@ class GatewayService:
             yield
 
     async def authenticate_token(self, token: str, client_host: str = "") -> User:
-        record = await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S, client_host)
-        if record is None:
-            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")
-        return record.to_user()
+        return await self._authenticator.authenticate_token(token, client_host)
 
-    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials]:
-        record = await self._catalog.find_user_by_name(user_name, MIN_COORDINATOR_TIMEOUT_S)
-        if record is None:
-            return None, create_decoy_credentials(user_name, self._context.config.secret.encode())
-        return record.to_user(), record.credentials
+    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials | None]:
+        return await self._authenticator.get_scram_credentials(user_name)
+
+    async def authenticate_password(self, user_name: str, password: str, client_host: str) -> User:
+        return await self._authenticator.authenticate_password(user_name, password, client_host)
 
     async def refresh_user(self, user: User) -> User:
-        return update_user(user, await self._catalog.find_user_by_name(user.name, MIN_COORDINATOR_TIMEOUT_S))
+        return await self._authenticator.refresh_user(user)
 
     async def list_tables(self, user: User) -> list[TableSchema]:
         await self._catalog.refresh(_CATALOG_TIMEOUT_S)
@@ -210,7 +209,7 @@ class GatewayService:
         if isinstance(statement, DeleteRows):
             await self._plan_query(statement.count_query, replace(request, mode="exact"), user)
         if isinstance(statement, Show):
-            return USERS_SCHEMA if statement.subject == "users" else QUERIES_SCHEMA, ()
+            return {"users": USERS_SCHEMA, "roles": ROLES_SCHEMA, "queries": QUERIES_SCHEMA}[statement.subject], ()
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
 
     async def _plan_query(self, select: Select, request: QueryRequest, user: User) -> SelectPlan:
@@ -477,7 +476,7 @@ class GatewayService:
     async def _authorize_user(self, user: User, role: Role, timeout_s: float) -> User:
         """Check `role` and return the user's current rights, since a connection can outlive a change to them."""
         await self._catalog.ensure_lease(timeout_s)
-        user = update_user(user, self._catalog.users.get(user.name))
+        user = self._authenticator.update_rights(user)
         require_role(user, role)
         return user
 
@@ -558,8 +557,10 @@ class GatewayService:
     async def _list_subject(self, statement: Show, user: User) -> pa.Table:
         if statement.subject == "queries":
             return await self._query_log.list_queries(user)
-        records = self._catalog.users.values() if user.role == "admin" else [self._catalog.users[user.name]]
-        return await asyncio.to_thread(describe_users, records, self._catalog.tables.values())
+        graph, tables = self._authenticator.get_role_graph(), self._catalog.tables.values()
+        if statement.subject == "roles":
+            return await asyncio.to_thread(describe_roles, graph, user, tables)
+        return await asyncio.to_thread(describe_users, graph.records.values(), user, tables)
 
     @contextmanager
     def _count_errors(self) -> Iterator[None]:

@@ -1,10 +1,10 @@
 """Users, their roles and their credentials. Only SCRAM-SHA-256 verifiers are stored, never passwords."""
 
+import hashlib
 import hmac
 import secrets
 import unicodedata
-from collections.abc import Iterable
-from dataclasses import replace
+from collections.abc import Iterable, Mapping
 
 import msgspec
 import pyarrow as pa
@@ -23,8 +23,8 @@ USERS_SCHEMA = pa.schema(dict.fromkeys(("user_name", "role", "grants"), pa.strin
 _MECHANISM = ScramMechanism("SCRAM-SHA-256")
 
 
-class PasswordChangedError(DraftmarkError):
-    """The password that a session presented has been replaced. The session must end, so that a pool reconnects."""
+class SessionExpiredError(DraftmarkError):
+    """The session's password was replaced, or must be checked again. The session ends, so that a pool reconnects."""
 
 
 class UserRecord(msgspec.Struct, frozen=True):
@@ -35,6 +35,8 @@ class UserRecord(msgspec.Struct, frozen=True):
     user_id: bytes = b""  # The random salt of the user's first password. The cluster token's user has none.
     grants: Grants = frozenset()  # Empty unless `role` is restricted.
     settings: UserSettings = ()
+    is_group: bool = False  # From CREATE ROLE. No password matches its credentials.
+    role_ids: frozenset[bytes] = frozenset()  # See roles.py.
 
     def __post_init__(self) -> None:
         if not self.user_id and self.name != ADMIN_USER_NAME:
@@ -77,15 +79,24 @@ def create_credentials(password: str) -> ScramCredentials:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the password has a character that SCRAM prohibits") from None
 
 
-def update_user(user: User, record: UserRecord | None) -> User:
-    """Return `user` with its current role and grants. `record` is the one that now has its name."""
+def check_session(user: User, record: UserRecord | None) -> None:
+    """Raise UNAUTHENTICATED if `user` was dropped or has a new password. `record` is the one that now has its name."""
     if record is None or record.user_id != user.user_id:
         raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'user "{user.name}" of this session no longer exists')
     # The cluster token cannot change, and each process salts it differently.
     if record.credentials[0] != user.password_salt and user.name != ADMIN_USER_NAME:
-        raise PasswordChangedError(ErrorCode.UNAUTHENTICATED, f'the password of user "{user.name}" has changed')
-    role, grants = record.role, record.grants
-    return user if (role, grants) == (user.role, user.grants) else replace(user, role=role, grants=grants)
+        raise SessionExpiredError(ErrorCode.UNAUTHENTICATED, f'the password of user "{user.name}" has changed')
+
+
+def derive_owner_id(user: User) -> str:
+    """Clients see it, so it is a hash: `user_id` is a salt, and the cluster token's is empty."""
+    return hashlib.sha256(user.user_id).hexdigest()[:32]
+
+
+def require_owner(user: User, schema: TableSchema) -> None:
+    if user.role != "admin" and schema.owner_id not in ("", derive_owner_id(user)):
+        message = f'permission denied: only an admin or its creator can alter table "{schema.name}"'
+        raise DraftmarkError(ErrorCode.FORBIDDEN, message)
 
 
 def require_role(user: User | UserRecord, role: Role) -> None:
@@ -101,7 +112,7 @@ def can_see_table(user: User, table_id: str) -> bool:
 def require_privilege(user: User, privilege: Privilege | None, table_name: str, table_id: str) -> None:
     """None accepts any privilege. The refusal is the same for a table that does not exist, whose `table_id` is ""."""
     if user.role != "restricted":
-        if privilege == "INSERT":
+        if privilege == "INSERT" and (table_id, privilege) not in user.grants:
             require_role(user, "writer")
     elif not ((table_id, privilege) in user.grants if privilege else can_see_table(user, table_id)):
         names = privilege or " or ".join(PRIVILEGES)
@@ -109,12 +120,15 @@ def require_privilege(user: User, privilege: Privilege | None, table_name: str, 
         raise DraftmarkError(ErrorCode.FORBIDDEN, message)
 
 
-def describe_users(records: Iterable[UserRecord], tables: Iterable[TableSchema]) -> pa.Table:
-    """Return the result of SHOW USERS."""
+def format_grants(grants: Grants, table_names: Mapping[str, str]) -> str:
+    """`table_names` is by table id."""
+    pairs = sorted((table_names[table_id], privilege) for table_id, privilege in grants if table_id in table_names)
+    return ", ".join(f"{privilege} ON {name}" for name, privilege in pairs)
+
+
+def describe_users(records: Iterable[UserRecord], user: User, tables: Iterable[TableSchema]) -> pa.Table:
+    """Return the result of SHOW USERS: for an admin the users' own rights, and otherwise all those of `user`."""
     names = {schema.table_id: schema.name for schema in tables}
-    rows = []
-    for record in records:
-        grants = sorted((names[table_id], privilege) for table_id, privilege in record.grants if table_id in names)
-        text = ", ".join(f"{privilege} ON {name}" for name, privilege in grants)
-        rows.append({"user_name": record.name, "role": record.role, "grants": text})
+    users = [record.to_user() for record in records if not record.is_group] if user.role == "admin" else [user]
+    rows = [{"user_name": each.name, "role": each.role, "grants": format_grants(each.grants, names)} for each in users]
     return pa.Table.from_pylist(rows, USERS_SCHEMA).sort_by("user_name")

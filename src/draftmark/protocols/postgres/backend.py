@@ -7,6 +7,7 @@ from draftmark.protocols.postgres.errors import SqlState
 from draftmark.protocols.postgres.types import ResultColumn, get_type_size
 
 AUTHENTICATION_OK, AUTHENTICATION_SASL, AUTHENTICATION_SASL_CONTINUE, AUTHENTICATION_SASL_FINAL = 0, 10, 11, 12
+AUTHENTICATION_CLEARTEXT = 3
 
 
 def encode_message(message_type: bytes, body: bytes = b"") -> bytes:

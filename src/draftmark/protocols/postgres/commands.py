@@ -63,7 +63,7 @@ _ALIASES = {
     "names": "client_encoding",
     "schema": "search_path",
 }
-_GATEWAY_SHOW = re.compile(r"\s*show\s+(users|queries)(?![\w.])", re.IGNORECASE)
+_GATEWAY_SHOW = re.compile(r"\s*show\s+(users|roles|queries)(?![\w.])", re.IGNORECASE)
 _QUOTED_OR_SPACE = re.compile(r"""('[^']*'|"[^"]*")|\s+""")
 
 

@@ -55,6 +55,10 @@ class Connection:
         self._output = bytearray()
         self.on_flush: Callable[[], None] = lambda: None
 
+    @property
+    def client_host(self) -> str:
+        return (self._writer.get_extra_info("peername") or ("",))[0]
+
     def set_user(self, user_name: str) -> None:
         self._reservation.release()
         self._reservation = self._limit.reserve(0, user_name)

@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
-from draftmark.gateway.users import PasswordChangedError
+from draftmark.gateway.users import SessionExpiredError
 from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
@@ -147,7 +147,7 @@ class Session:
             return True
         except PostgresError as error:
             failure = error
-        except (ConnectionError, PasswordChangedError):
+        except (ConnectionError, SessionExpiredError):
             raise
         except DraftmarkError as error:
             failure = convert_error(error)

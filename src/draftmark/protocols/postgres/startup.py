@@ -5,6 +5,7 @@ import ssl
 
 from scramp import ScramException, ScramMechanism
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import Gateway, User
 from draftmark.gateway.users import is_too_long
 from draftmark.protocols.postgres import backend
@@ -53,6 +54,15 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     user_name = startup.parameters.get("user", "")
     _, credentials = await gateway.get_scram_credentials(user_name)
     failure = PostgresError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{user_name}"')
+    if credentials is None:
+        connection.write(backend.encode_authentication(backend.AUTHENTICATION_CLEARTEXT))
+        password = FieldReader(await _read_password_message(connection)).read_string()
+        try:
+            directory_user = await gateway.authenticate_password(user_name, password, connection.client_host)
+        except DraftmarkError as error:
+            raise failure if error.code is ErrorCode.UNAUTHENTICATED else error from None
+        connection.write(backend.encode_authentication(backend.AUTHENTICATION_OK))
+        return directory_user
     server = ScramMechanism(_MECHANISM).make_server(lambda _: credentials)
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL, _MECHANISM.encode() + b"\0\0"))
     reader = FieldReader(await _read_password_message(connection))
@@ -83,7 +93,9 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
 async def _read_password_message(connection: Connection) -> bytes:
     message_type, body = await connection.read_frame(MAX_STARTUP_BYTES)
     if message_type != PASSWORD:
-        raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"expected a SASL response, got message type {message_type!r}")
+        raise PostgresError(
+            SqlState.PROTOCOL_VIOLATION, f"expected a password message, got message type {message_type!r}"
+        )
     return body
 
 

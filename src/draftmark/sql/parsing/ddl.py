@@ -18,7 +18,7 @@ _TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
 _ALTERABLE_OPTIONS = ("group_columns", "retention")
 _TABLE_CONSTRAINTS = frozenset({"primary key", "foreign key", "unique", "check", "constraint", "like"})
 _MAX_SETTING_LENGTH = 1000
-_MAX_GRANTEE_COUNT = 100  # Their records change in one transaction of the coordinator.
+MAX_GRANTEE_COUNT = 100  # Their records change in one transaction of the coordinator.
 
 ItemT = TypeVar("ItemT")
 
@@ -239,7 +239,7 @@ def _parse_optimize_table(reader: TokenReader) -> statements.OptimizeTable:
     return statements.OptimizeTable(reader.read_table_name())
 
 
-def _read_user_attributes(reader: TokenReader, user_name: str) -> statements.AlterUser:
+def read_user_attributes(reader: TokenReader, user_name: str) -> statements.AlterUser:
     password, role = None, None
     reader.accept_words("with")
     while True:
@@ -257,7 +257,7 @@ def _read_user_attributes(reader: TokenReader, user_name: str) -> statements.Alt
 
 
 def _parse_create_user(reader: TokenReader) -> statements.CreateUser:
-    attributes = _read_user_attributes(reader, reader.read_name("a user name"))
+    attributes = read_user_attributes(reader, reader.read_name("a user name"))
     if attributes.password is None:
         raise reader.build_syntax_error("PASSWORD")
     return statements.CreateUser(attributes.user_name, attributes.password, attributes.role or "reader")
@@ -291,7 +291,7 @@ def _parse_alter_user(reader: TokenReader) -> statements.AlterUser:
         return statements.AlterUser(user_name, setting=(name, None))
     if reader.accept_words("set"):
         return statements.AlterUser(user_name, setting=(_read_setting_name(reader), _read_setting_value(reader)))
-    attributes = _read_user_attributes(reader, user_name)
+    attributes = read_user_attributes(reader, user_name)
     if attributes.password is None and attributes.role is None:
         raise reader.build_syntax_error("PASSWORD, ROLE, SET or RESET")
     return attributes
@@ -313,6 +313,7 @@ _PARSERS = {
     ("alter", "user"): _parse_alter_user,
     ("alter", "role"): _parse_alter_user,
     ("drop", "user"): _parse_drop_user,
+    ("drop", "role"): _parse_drop_user,
 }
 
 
@@ -324,7 +325,7 @@ def parse_truncate(tokens: list[Token]) -> statements.TruncateTable:
     return statement
 
 
-def _read_list(reader: TokenReader, read_item: Callable[[], ItemT]) -> tuple[ItemT, ...]:
+def read_list(reader: TokenReader, read_item: Callable[[], ItemT]) -> tuple[ItemT, ...]:
     items = [read_item()]
     while reader.accept_words(","):
         items.append(read_item())
@@ -342,15 +343,15 @@ def parse_grant(tokens: list[Token]) -> statements.ChangeGrants:
     """Parse a statement that starts with GRANT or REVOKE."""
     is_grant, reader = tokens[0].text.lower() == "grant", TokenReader(tokens[1:])
     has_all = reader.accept_words("all", "privileges") or reader.accept_words("all")
-    privileges = PRIVILEGES if has_all else _read_list(reader, lambda: _read_privilege(reader))
+    privileges = PRIVILEGES if has_all else read_list(reader, lambda: _read_privilege(reader))
     reader.expect_word("on")
     if reader.accept_words("all", "tables"):
         raise build_unsupported_error("ON ALL TABLES", "list the tables, or use the role reader or writer")
     reader.accept_words("table")
-    table_names = _read_list(reader, reader.read_table_name)
+    table_names = read_list(reader, reader.read_table_name)
     reader.expect_word("to" if is_grant else "from")
-    user_names = _read_list(reader, lambda: reader.read_name("a user name"))
-    check_limit("the number of users", len(user_names), _MAX_GRANTEE_COUNT)
+    user_names = read_list(reader, lambda: reader.read_name("a user name"))
+    check_limit("the number of users", len(user_names), MAX_GRANTEE_COUNT)
     statement = statements.ChangeGrants("GRANT" if is_grant else "REVOKE", privileges, table_names, user_names)
     reader.expect_end(statement.command)
     return statement
@@ -359,10 +360,11 @@ def parse_grant(tokens: list[Token]) -> statements.ChangeGrants:
 def parse_show(tokens: list[Token]) -> statements.Show:
     """Parse what follows SHOW."""
     reader = TokenReader(tokens)
-    if not (is_users := reader.accept_words("users")) and not reader.accept_words("queries"):
-        raise build_unsupported_error("SHOW of anything but USERS or QUERIES")
-    reader.expect_end("SHOW")
-    return statements.Show("users" if is_users else "queries")
+    for subject in ("users", "roles", "queries"):
+        if reader.accept_words(subject):
+            reader.expect_end("SHOW")
+            return statements.Show(subject)
+    raise build_unsupported_error("SHOW of anything but ROLES, USERS or QUERIES")
 
 
 def parse_definition(tokens: list[Token]) -> statements.Statement:

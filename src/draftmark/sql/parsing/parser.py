@@ -10,9 +10,10 @@ from sqlglot.tokens import Token, TokenType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.expressions import build_unsupported_error
-from draftmark.sql.parsing.ddl import parse_definition, parse_grant, parse_show, parse_truncate
+from draftmark.sql.parsing.ddl import parse_definition, parse_show, parse_truncate
 from draftmark.sql.parsing.postgres_grammar import check_postgres_reading
 from draftmark.sql.parsing.query_statements import QUERY_START_TYPES, parse_creation, parse_insert, parse_select
+from draftmark.sql.parsing.roles import parse_any_grant, parse_create_role
 from draftmark.sql.parsing.simple_filters import find_simple_filter
 from draftmark.sql.parsing.statements import (
     MAX_TEMPLATE_COUNT,
@@ -119,6 +120,8 @@ def _parse_text(text: str, parameters: Parameters) -> Statement:
         if words and words[0] not in ("SELECT", "WITH"):
             raise build_unsupported_error(f"EXPLAIN {words[0][:80]}")
         return Explain(parse_select(tokens, text, parameters))
+    if [token.text.lower() for token in tokens[:2]] == ["create", "role"]:
+        return parse_create_role(tokens)
     if keyword == "optimize":
         return parse_definition([tokens[0], *_unpack_command(tokens)[0]])
     if keyword == "create" and (creation := parse_creation(tokens, text, parameters)):
@@ -130,7 +133,7 @@ def _parse_text(text: str, parameters: Parameters) -> Statement:
     if keyword == "truncate":
         return parse_truncate(tokens)
     if keyword in ("grant", "revoke"):
-        return parse_grant(tokens)
+        return parse_any_grant(tokens)
     if keyword == "show":
         return parse_show(_unpack_command(tokens)[0])
     if keyword == "copy":

@@ -122,7 +122,7 @@ class OptimizeTable(msgspec.Struct, frozen=True):
 
 class CreateUser(msgspec.Struct, frozen=True):
     user_name: str
-    password: str
+    password: str | None  # None for CREATE ROLE.
     role: Role = "reader"
 
 
@@ -147,13 +147,20 @@ class ChangeGrants(msgspec.Struct, frozen=True):
     user_names: tuple[str, ...]
 
 
+class ChangeMemberships(msgspec.Struct, frozen=True):
+    command: Literal["GRANT", "REVOKE"]
+    role_names: tuple[str, ...]
+    user_names: tuple[str, ...]
+
+
 class Show(msgspec.Struct, frozen=True):
-    subject: Literal["users", "queries"]
+    subject: Literal["users", "roles", "queries"]
 
 
 AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptions
 UserStatement = CreateUser | AlterUser | DropUser
-CatalogStatement = CreateTable | DropTable | AlterTable | CreateView | DropView | UserStatement | ChangeGrants
+GrantStatement = ChangeGrants | ChangeMemberships
+CatalogStatement = CreateTable | DropTable | AlterTable | CreateView | DropView | UserStatement | GrantStatement
 RowStatement = Insert | CreateTableAs | DeleteRows | TruncateTable
 Statement = Select | Explain | Show | CatalogStatement | RowStatement | OptimizeTable
 

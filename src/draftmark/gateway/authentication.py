@@ -1,0 +1,119 @@
+"""Finds the user of a token or password, in the catalog or at an identity provider, and keeps its rights current."""
+
+import hashlib
+import hmac
+import time
+from dataclasses import replace
+
+from draftmark.access import ROLES
+from draftmark.config import GatewayConfig
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import ScramCredentials, User
+from draftmark.gateway.catalog import Catalog
+from draftmark.gateway.identity import Identity
+from draftmark.gateway.ldap_directory import LdapDirectory, normalize_user_name
+from draftmark.gateway.oidc_issuer import OidcIssuer
+from draftmark.gateway.roles import RoleGraph
+from draftmark.gateway.users import SessionExpiredError, check_session, create_decoy_credentials
+from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S
+
+
+class Authenticator:
+    """A name in the catalog never signs in through a provider."""
+
+    def __init__(self, catalog: Catalog, config: GatewayConfig) -> None:
+        self._catalog = catalog
+        self._secret = config.secret.encode()
+        self._admin_token = config.admin_token.encode()
+        self._directory = LdapDirectory(config.ldap) if config.ldap else None
+        self._issuer = OidcIssuer(config.oidc) if config.oidc else None
+        self._session_s = config.ldap.session_s if config.ldap else 0.0
+        self._group_roles = config.group_roles
+        self._graph = RoleGraph({})
+
+    def close(self) -> None:
+        if self._directory:
+            self._directory.close()
+        if self._issuer:
+            self._issuer.close()
+
+    def get_role_graph(self) -> RoleGraph:
+        if self._graph.records is not self._catalog.users:
+            self._graph = RoleGraph(self._catalog.users)
+        return self._graph
+
+    async def authenticate_token(self, token: str, client_host: str) -> User:
+        name, separator, password = token.partition(":")
+        if self._directory and separator and not self._is_admin_token(token) and await self._is_external(name):
+            return await self._ask_directory(name, password, client_host, may_use_cache=True)
+        if record := await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S, client_host):
+            return self.update_rights(record.to_user(), updates_settings=True)
+        if self._issuer and not separator and token.count(".") == 2:
+            return await self._admit_identity(await self._issuer.verify_token(token), folds_case=False)
+        raise _build_refusal()
+
+    async def authenticate_password(self, name: str, password: str, client_host: str) -> User:
+        user = await self._ask_directory(name, password, client_host, may_use_cache=False)
+        return replace(user, expires_at_s=time.time() + self._session_s)
+
+    async def _ask_directory(self, name: str, password: str, client_host: str, may_use_cache: bool) -> User:
+        if not self._directory or not await self._is_external(name):
+            raise _build_refusal()
+        if not (identity := await self._directory.verify_password(name, password, client_host, may_use_cache)):
+            raise _build_refusal()
+        return await self._admit_identity(identity, folds_case=True)
+
+    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials | None]:
+        record = await self._catalog.find_user_by_name(user_name, MIN_COORDINATOR_TIMEOUT_S)
+        if record and not record.is_group:
+            return self.update_rights(record.to_user(), updates_settings=True), record.credentials
+        if self._directory and await self._is_external(user_name):
+            return None, None
+        return None, create_decoy_credentials(user_name, self._secret)
+
+    async def refresh_user(self, user: User) -> User:
+        await self._catalog.find_user_by_name(user.name, MIN_COORDINATOR_TIMEOUT_S)
+        return self.update_rights(user)
+
+    def update_rights(self, user: User, updates_settings: bool = False) -> User:
+        """Return `user` with its current role and grants, or raise UNAUTHENTICATED if its session is invalid."""
+        if user.mapped_roles is None:
+            check_session(user, self._catalog.users.get(user.name))
+        elif user.expires_at_s is not None and time.time() > user.expires_at_s:
+            message = f'the session of user "{user.name}" has expired; connect again'
+            raise SessionExpiredError(ErrorCode.UNAUTHENTICATED, message)
+        role, grants, settings = self.get_role_graph().get_rights(user)
+        settings = settings if updates_settings else user.settings
+        if (role, grants, settings) == (user.role, user.grants, user.settings):
+            return user
+        return replace(user, role=role, grants=grants, settings=settings)
+
+    def _is_admin_token(self, token: str) -> bool:
+        return hmac.compare_digest(token.encode(errors="surrogatepass"), self._admin_token)
+
+    async def _is_external(self, name: str) -> bool:
+        record = await self._catalog.find_user_by_name(name, MIN_COORDINATOR_TIMEOUT_S)
+        return record is None and normalize_user_name(name) not in self._catalog.users
+
+    async def _admit_identity(self, identity: Identity, folds_case: bool) -> User:
+        await self._catalog.ensure_lease(MIN_COORDINATOR_TIMEOUT_S)
+        if identity.name in self._catalog.users:
+            message = f'"{identity.name}" is the name of a user or role of the cluster'
+            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, message)
+        role_names = self._map_groups(identity.groups, folds_case)
+        if not any(name in ROLES or self.get_role_graph().find_role(name) for name in role_names):
+            message = f'permission denied: no group of user "{identity.name}" maps to a role'
+            raise DraftmarkError(ErrorCode.FORBIDDEN, message)
+        user_id = hashlib.sha256(identity.subject.encode(errors="surrogatepass")).digest()
+        user = User(identity.name, "restricted", (), user_id, mapped_roles=role_names)
+        return self.update_rights(user, updates_settings=True)
+
+    def _map_groups(self, groups: frozenset[str], folds_case: bool) -> frozenset[str]:
+        """Only --group-role maps to a built-in role. With `folds_case`, `groups` are in lowercase."""
+        if not self._group_roles:
+            return groups.difference(ROLES)
+        return frozenset(role for name, role in self._group_roles if (name.lower() if folds_case else name) in groups)
+
+
+def _build_refusal() -> DraftmarkError:
+    return DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")

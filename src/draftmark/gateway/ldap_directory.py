@@ -1,0 +1,155 @@
+"""Checks passwords at an LDAP directory over TLS, on threads of their own, and reads the user's groups."""
+
+import asyncio
+import hmac
+import logging
+import re
+import secrets
+import ssl
+import time
+import unicodedata
+from contextlib import suppress
+from functools import partial
+from typing import Any
+from urllib.parse import urlsplit
+
+import ldap3
+from ldap3.core.exceptions import LDAPException
+from ldap3.core.results import RESULT_BUSY, RESULT_SUCCESS, RESULT_UNAVAILABLE
+from ldap3.utils.conv import escape_filter_chars
+
+from draftmark.config import LdapConfig
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.fair_share import FairExecutor
+from draftmark.gateway.identity import MAX_USER_NAME_LENGTH, Identity
+from draftmark.gateway.users import MAX_PASSWORD_LENGTH
+from draftmark.query_budget import QueryBudget
+
+TIMEOUT_S = 5  # Of a whole check, and of each socket operation. ldap3 needs an integer.
+
+_THREAD_COUNT = 8
+_QUEUE_LENGTH = 256
+_MAX_CACHED_COUNT = 20_000
+_USER_NAME_PATTERN = re.compile(rf"\w[\w.@'-]{{0,{MAX_USER_NAME_LENGTH - 1}}}")  # None is special in a DN or filter.
+
+logger = logging.getLogger(__name__)
+
+
+def normalize_user_name(name: str) -> str:
+    """Directories match names in any letter case and Unicode form. Return "" if `name` is not valid."""
+    normalized = unicodedata.normalize("NFKC", name[: MAX_USER_NAME_LENGTH + 1]).lower()
+    return normalized if _USER_NAME_PATTERN.fullmatch(normalized) else ""
+
+
+class _VerifyingTls(ldap3.Tls):
+    """ldap3 would load the CAs for every connection, and compare host names itself."""
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        super().__init__(validate=ssl.CERT_REQUIRED)
+        self._context = context
+
+    def wrap_socket(self, connection: Any, do_handshake: bool = False) -> None:
+        connection.socket = self._context.wrap_socket(
+            connection.socket, server_hostname=connection.server.host, do_handshake_on_connect=do_handshake
+        )
+
+
+class LdapDirectory:
+    def __init__(self, config: LdapConfig) -> None:
+        self._config = config
+        self._url = urlsplit(config.url)
+        self._tls = _VerifyingTls(ssl.create_default_context(cafile=config.ca_file))
+        self._executor = FairExecutor(_THREAD_COUNT, _QUEUE_LENGTH, "LDAP checks")
+        self._digest_key = secrets.token_bytes(32)
+        self._checks: dict[bytes, asyncio.Task[Identity | None]] = {}
+        self._cache: dict[bytes, tuple[float, Identity]] = {}  # With the time.monotonic() of the check, oldest first.
+
+    def close(self) -> None:
+        self._executor.close()
+
+    async def verify_password(self, name: str, password: str, client_host: str, may_use_cache: bool) -> Identity | None:
+        """Return None if the directory refuses them, and raise UNAVAILABLE if it gives no verdict."""
+        name = normalize_user_name(name)
+        # An empty password would request an anonymous bind, which succeeds. Servers in C may end it at a NUL.
+        if not name or not 0 < len(password) <= MAX_PASSWORD_LENGTH or re.search("[\0\ud800-\udfff]", password):
+            return None
+        digest = hmac.digest(self._digest_key, f"{name}:{password}".encode(), "sha256")
+        cached = self._cache.get(digest)
+        if may_use_cache and cached and time.monotonic() < cached[0] + self._config.cache_s:
+            return cached[1]
+        if digest not in self._checks:
+            self._checks[digest] = task = asyncio.create_task(self._run_check(digest, name, password, client_host))
+            task.add_done_callback(lambda done: self._checks.pop(digest).cancelled() or done.exception())
+        return await asyncio.shield(self._checks[digest])
+
+    async def _run_check(self, digest: bytes, name: str, password: str, client_host: str) -> Identity | None:
+        start_time = time.monotonic()
+        self._cache.pop(digest, None)
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                with QueryBudget(client_host):  # The queue's share: a client could choose any number of names.
+                    identity = await self._executor.run_function(partial(self._query_directory, name, password))
+        except (LDAPException, OSError) as error:
+            logger.warning("no sign-in through %s: %r", self._config.url, error)
+            message = "the LDAP directory gave no answer; see the gateway log"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+        if identity:
+            if len(self._cache) >= _MAX_CACHED_COUNT:
+                del self._cache[next(iter(self._cache))]
+            self._cache[digest] = (start_time, identity)
+        return identity
+
+    def _query_directory(self, name: str, password: str) -> Identity | None:
+        config, is_ldaps = self._config, self._url.scheme == "ldaps"
+        server = ldap3.Server(
+            self._url.hostname, self._url.port, is_ldaps, get_info=ldap3.NONE, tls=self._tls, connect_timeout=TIMEOUT_S
+        )
+        connection = ldap3.Connection(server, auto_referrals=False, receive_timeout=TIMEOUT_S, check_names=False)
+        try:
+            connection.open(read_server_info=False)
+            if not is_ldaps and not connection.start_tls(read_server_info=False):
+                raise LDAPException(f"StartTLS failed: {connection.result}")
+            if config.user_dn:
+                user_dn = config.user_dn.replace("{user}", name)
+                if not _bind_user(connection, user_dn, password):
+                    return None
+                groups = self._search_groups(connection, name, user_dn)
+            else:
+                if config.bind_dn and not _bind_user(connection, config.bind_dn, config.bind_password):
+                    raise LDAPException(f"the bind as --ldap-bind-dn failed: {connection.result['description']}")
+                entries = _search_entries(connection, config.base_dn, config.user_filter.replace("{user}", name), "1.1")
+                if len(entries) != 1:
+                    return None
+                user_dn = entries[0]["dn"]
+                groups = self._search_groups(connection, name, user_dn)
+                if not _bind_user(connection, user_dn, password):
+                    return None
+        finally:
+            with suppress(LDAPException, OSError):
+                connection.unbind()
+            if connection.socket:
+                connection.socket.close()
+        return Identity(name, f"ldap:{user_dn.lower()}", groups)
+
+    def _search_groups(self, connection: ldap3.Connection, name: str, user_dn: str) -> frozenset[str]:
+        values = {"{user}": name, "{dn}": escape_filter_chars(user_dn)}
+        search_filter = re.sub(r"\{user}|\{dn}", lambda match: values[match[0]], self._config.group_filter)
+        entries = _search_entries(connection, self._config.group_base_dn, search_filter, "cn")
+        names = (value for entry in entries for value in entry["raw_attributes"].get("cn", ()))
+        return frozenset(value.decode(errors="replace").lower() for value in names)
+
+
+def _bind_user(connection: ldap3.Connection, dn: str, password: str) -> bool:
+    """ldap3 would apply SASLprep to a str, which directories do not do when they store a password."""
+    connection.authentication, connection.user, connection.password = ldap3.SIMPLE, dn, password.encode()
+    is_bound = connection.bind(read_server_info=False)
+    if connection.result["result"] in (RESULT_BUSY, RESULT_UNAVAILABLE):
+        raise LDAPException(f"the bind failed: {connection.result['description']}")
+    return is_bound
+
+
+def _search_entries(connection: ldap3.Connection, base_dn: str, search_filter: str, attribute: str) -> list[Any]:
+    connection.search(base_dn, search_filter, attributes=[attribute], time_limit=TIMEOUT_S)
+    if connection.result["result"] != RESULT_SUCCESS:
+        raise LDAPException(f"the search below {base_dn} failed: {connection.result['description']}")
+    return [entry for entry in connection.response if entry["type"] == "searchResEntry"]

@@ -1,0 +1,163 @@
+"""A `draftmark gateway` process with an LDAP directory and an OpenID Connect issuer."""
+
+import signal
+import subprocess
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
+
+import psycopg
+import pytest
+
+from draftmark.cluster.certificates import issue_certificate
+from draftmark.cluster.directory import ClusterDirectory
+from draftmark.cluster.processes import allocate_ports
+from tests.gateway.identity_providers import AUDIENCE, BASE_DN, format_password, run_issuer, run_slapd, wait_for_port
+from tests.gateway.session import Session, assert_error
+
+
+@pytest.fixture(scope="module")
+def site(cluster, tmp_path_factory):
+    """The group of ann may read `table`, and that of bob may write. cat's group has no role."""
+    directory, suffix = tmp_path_factory.mktemp("site"), uuid.uuid4().hex[:12]
+    readers, writers, local_name = f"readers_{suffix}", f"writers_{suffix}", f"local_{suffix}"
+    tls = issue_certificate(directory / "ca", directory / "tls", ["127.0.0.1"])
+    groups = {
+        readers.upper(): ["ann"],
+        writers: ["bob", local_name, "draftmark"],
+        "admin": ["cat"],
+        local_name: ["cat"],
+    }
+    with ExitStack() as stack:
+        admin = stack.enter_context(Session(cluster.gateways[0].http_url, cluster.token))
+        table = admin.create_table("x BIGINT")
+        for sql in (
+            f"CREATE ROLE {readers}",
+            f"CREATE ROLE {writers} ROLE writer",
+            f"GRANT SELECT ON {table} TO {readers}",
+            f"ALTER ROLE {readers} SET draftmark.confidence = 0.99",
+            f"CREATE USER {local_name} PASSWORD 'first phrase'",
+        ):
+            admin.run_query(sql)
+        slapd = stack.enter_context(run_slapd(directory, tls, ["ann", "bob", "cat", local_name, "draftmark"], groups))
+        issuer = stack.enter_context(run_issuer(tls))
+
+        @contextmanager
+        def run_gateway(*options):
+            files, (http_port, postgres_port) = ClusterDirectory(cluster.directory), allocate_ports(2)
+            command = [sys.executable, "-m", "draftmark", "gateway", "--cache-directory", directory / str(http_port)]
+            command += ["--coordinator", files.get_coordinator_config(files.read_layout()).endpoints[0]]
+            command += ["--secret-file", files.secret_file, "--token-file", files.token_file]
+            command += ["--http-port", http_port, "--postgres-port", postgres_port, "--lazy-models"]
+            command += ["--ldap-url", slapd.ldaps_url, "--ldap-ca-file", tls.ca_file, "--ldap-base-dn", BASE_DN]
+            command += ["--oidc-issuer", issuer.url, "--oidc-audience", AUDIENCE, "--oidc-ca-file", tls.ca_file]
+            with subprocess.Popen([*map(str, command), *options]) as process:
+                try:
+                    wait_for_port(http_port, process)
+                    yield SimpleNamespace(url=f"http://127.0.0.1:{http_port}", postgres_port=postgres_port)
+                finally:
+                    process.terminate()
+
+        gateway = stack.enter_context(run_gateway())
+        yield SimpleNamespace(**locals())
+
+
+def format_token(name):
+    return f"{name}:{format_password(name)}"
+
+
+def post_query(gateway, token, sql="SHOW USERS"):
+    with Session(gateway.url, "") as session:
+        body = {"sql": sql, "timeout_ms": 120_000}
+        return session.post("/v1/query", json=body, headers={"Authorization": f"Bearer {token}".encode()})
+
+
+def connect_user(gateway, name, password=None):
+    address = {"host": "127.0.0.1", "port": gateway.postgres_port, "dbname": "draftmark"}
+    return psycopg.connect(**address, user=name, password=password or format_password(name), autocommit=True)
+
+
+def test_groups_give_their_roles_rights_and_settings(site):
+    count_sql = f"SELECT COUNT(*) FROM {site.table}"
+    oidc_token = site.issuer.create_token(preferred_username="ann", groups=[site.readers, "unknown"])
+    for token in (format_token("ann"), oidc_token):
+        assert post_query(site.gateway, token, count_sql).json()["confidence"] == 0.99
+        assert post_query(site.gateway, token).json()["rows"] == [["ann", "restricted", f"SELECT ON {site.table}"]]
+        assert [row[0] for row in post_query(site.gateway, token, "SHOW ROLES").json()["rows"]] == [site.readers]
+        assert_error(post_query(site.gateway, token, "CREATE TABLE absent (x BIGINT)"), 403, "forbidden")
+    with connect_user(site.gateway, "Ann", format_password("ann")) as connection:
+        assert connection.execute(count_sql).fetchone()[0] == 0
+        assert connection.execute("SHOW draftmark.confidence").fetchone() == ("0.99",)
+        assert connection.execute("SELECT current_user").fetchone() == ("ann",)
+        site.admin.run_query(f"REVOKE ALL ON {site.table} FROM {site.readers}")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(count_sql)
+        assert_error(post_query(site.gateway, oidc_token, count_sql), 403, "forbidden")
+    site.admin.run_query(f"GRANT SELECT ON {site.table} TO {site.readers}")
+
+
+def test_wrong_credentials_and_unmapped_groups_are_refused(site):
+    for token in ("ann:", "ann:wrong", "absent:wrong", ":", site.issuer.create_token(algorithm="none")):
+        assert_error(post_query(site.gateway, token), 401, "unauthenticated")
+    for token in (format_token("cat"), site.issuer.create_token(groups=["admin", site.readers.upper()])):
+        assert_error(post_query(site.gateway, token), 403, "forbidden", "maps to a role")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        connect_user(site.gateway, "ann", "wrong")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        connect_user(site.gateway, "ann", site.issuer.create_token(groups=[site.readers]))
+
+
+def test_provider_cannot_sign_in_a_name_of_the_catalog(site):
+    for name in (site.local_name, "draftmark"):
+        for token in (
+            format_token(name),
+            f"{name.upper()}:{format_password(name)}",
+            site.issuer.create_token(preferred_username=name, groups=[site.writers]),
+        ):
+            assert_error(post_query(site.gateway, token), 401, "unauthenticated")
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            connect_user(site.gateway, name)
+    with connect_user(site.gateway, site.local_name, "first phrase") as connection:
+        assert connection.execute("SHOW USERS").fetchall() == [(site.local_name, "reader", "")]
+
+
+def test_table_belongs_to_the_subject_and_not_to_its_name(site):
+    table, create_token = f"owned_{site.suffix}", site.issuer.create_token
+    token = create_token(preferred_username="bob", groups=[site.writers])
+    assert post_query(site.gateway, token, f"CREATE TABLE {table} (x BIGINT)").status_code == 200
+    sql = f"ALTER TABLE {table} ADD y BIGINT"
+    for token in (format_token("bob"), create_token(sub="id-2", preferred_username="bob", groups=[site.writers])):
+        assert_error(post_query(site.gateway, token, sql), 403, "forbidden", "its creator")
+    assert post_query(site.gateway, create_token(preferred_username="rob", groups=[site.writers]), sql).is_success
+
+
+def test_other_users_are_served_while_the_directory_is_paused(site):
+    oidc_token, sql = site.issuer.create_token(groups=[site.readers]), f"SELECT COUNT(*) FROM {site.table}"
+    with connect_user(site.gateway, "ann") as connection, ThreadPoolExecutor(40) as executor:
+        site.slapd.process.send_signal(signal.SIGSTOP)
+        try:
+            waiting = [executor.submit(post_query, site.gateway, f"user{index}:x") for index in range(30)]
+            waiting_session = executor.submit(connect_user, site.gateway, "ann")
+            while not all(future.done() for future in [*waiting, waiting_session]):
+                for token in (oidc_token, f"{site.local_name}:first phrase"):
+                    assert post_query(site.gateway, token, sql).status_code == 200
+                assert connection.execute(sql).fetchone()[0] == 0
+        finally:
+            site.slapd.process.send_signal(signal.SIGCONT)
+    for future in waiting:
+        assert_error(future.result(), 503, "unavailable", "LDAP")
+    assert "LDAP directory gave no answer" in str(waiting_session.exception())
+    assert post_query(site.gateway, format_token("ann"), sql).status_code == 200
+
+
+def test_explicit_mapping_replaces_the_names_and_a_session_expires(site):
+    with site.run_gateway("--group-role", "Admin=reader", "--ldap-session-s", "0") as gateway:
+        assert post_query(gateway, format_token("cat")).json()["rows"] == [["cat", "reader", ""]]
+        assert post_query(gateway, site.issuer.create_token(groups=["Admin"])).json()["rows"][0][1] == "reader"
+        assert_error(post_query(gateway, format_token("bob")), 403, "forbidden")
+        with connect_user(gateway, "cat") as connection:
+            with pytest.raises(psycopg.Error, match="has expired"):
+                connection.execute(f"SELECT COUNT(*) FROM {site.table}")
+            assert connection.closed
