@@ -6,7 +6,7 @@ from prometheus_client import generate_latest
 
 from draftmark.gateway import auditor
 from draftmark.gateway.api import QueryRequest, User
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import GroupEstimates, Interval
 
 ADMIN = User("draftmark", "admin")

@@ -13,7 +13,7 @@ from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.statistics_cache import StatisticsCache
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import check_budget
 from tests.gateway.session import assert_error
 
@@ -257,7 +257,7 @@ def test_contended_gateway_scans_only_the_shards_of_a_drill_down(open_gateway, s
 def test_explain_names_models_and_the_query_class(session, shipments_table):
     answer = session.run_query(f"EXPLAIN SELECT lane, SUM(cost) FROM {shipments_table} WHERE {FILTER} GROUP BY lane")
     text = "\n".join(row[0] for row in answer["rows"])
-    assert "by_lane/1_filters" in text and "600,000 rows" in text and "misfit" in text
+    assert "by_lane/1_filters" in text and "600,000 rows" in text and "half-width" in text
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@ import asyncio
 
 from draftmark.gateway import warmup
 from draftmark.gateway.api import QueryRequest, User
-from draftmark.model.model_set import ModelSet
+from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import ColumnKey
 
 

@@ -22,16 +22,13 @@ from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-_NEVER_TICK = 2**62
-
 
 class _Table:
     def __init__(self, runs: TableRuns) -> None:
         self.runs = runs
         self.lock = asyncio.Lock()  # For replacing `latest` or its runs.
         self.latest: TableModels | None = None
-        self.files = TableFiles((), "", 0, 0)  # Of `latest`.
-        self.retention_us: int | None = None
+        self.files = TableFiles((), None, None, 0, 0)  # Of `latest`.
         self.is_compact = True
         self.is_compacting = False
         self.compacted_runs: list[Run] = []  # They may wait for others, to replace stand-ins together.
@@ -63,6 +60,7 @@ class ModelCache:
         self._tables: dict[str, _Table] = {}
         self._loads: set[tuple[LoadedManifest, str]] = set()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._tick = 0
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
@@ -103,10 +101,9 @@ class ModelCache:
             if models and models.digests == digests and (schema is None or models.has_model_set(schema)):
                 loaded.set_table(table_id, models)
                 table.is_compact &= 0.8 < budget_bytes / table.files.budget_bytes < 1.25
-                table.is_compact &= view.retention_us == table.retention_us
+                table.is_compact &= view.retention_us == table.files.retention_us
                 if not table.is_compact and models is table.latest:
                     table.files = self._list_files(loaded.manifest, view, records, budget_bytes)
-                    table.retention_us = view.retention_us
             elif (loaded, table_id) not in self._loads:
                 missing = [record for record in records if record.file is None]
                 if not all(record.time_limits for record in missing):
@@ -134,6 +131,7 @@ class ModelCache:
 
     def start_compactions(self, tick: int) -> None:
         """`tick` is the watermark. All processes get the same ones, so they start the same builds."""
+        self._tick = tick
         tables = [table for table in self._tables.values() if not table.is_compact]
         core_count = planning.BOUNDARY_CORE_COUNT / max(len(tables), 1)
         for table in tables:
@@ -161,7 +159,10 @@ class ModelCache:
         version = view.deletions, view.group_columns, view.coarsening, manifest.shard_generations
         return TableFiles(
             [record for record in records if record.file and record.rows.row_count],
-            compute_digest(msgspec.msgpack.encode(version, order="sorted")),
+            compute_digest(msgspec.msgpack.encode(version, order="sorted"))
+            if all(record.file for record in records)
+            else None,
+            view.retention_us,
             budget_bytes,
             planning.MAX_RUN_SHARE * self._context.topology.settings.model_budget_bytes,
         )
@@ -178,10 +179,9 @@ class ModelCache:
                 if (models := table.latest) is None or models.digests != digests:
                     files = self._list_files(loaded.manifest, view, records, budget_bytes)
                     max_inline_cost_s = planning.MAX_INLINE_COST_S / max(len(loaded.loading_table_ids), 1)
-                    runs = await table.runs.load_cover(files, all(digests), max_inline_cost_s)
+                    runs = await table.runs.load_cover(files, self._tick, max_inline_cost_s)
                     models = TableModels(digests, runs, await table.runs.load_dictionaries(runs))
-                    table.files, table.retention_us, table.is_compact = files, view.retention_us, False
-                    table.latest = models
+                    table.latest, table.files, table.is_compact = models, files, False
                 if schema is not None:
                     try:
                         await self._store.run_in_thread(models.get_model_set, schema)
@@ -203,7 +203,7 @@ class ModelCache:
             version = view.successor if view.successor and _has_all_files(view.successor) else view
             records = _list_future_records(view)
             files = self._list_files(loaded.manifest, version, records, budget_bytes)
-            table.prefetched_runs = await table.runs.load_cover(files, False, 0)
+            table.prefetched_runs = await table.runs.load_cover(files, self._tick, None)
             table.prefetched_digests = _list_digests(records)
             self._handle_table_load(loaded)
         except Exception as error:
@@ -219,12 +219,8 @@ class ModelCache:
                 is_served = await self._serve_best_runs(table)
                 files, infos = table.files, table.runs.list_runs()
                 busy_ranges = table.runs.list_busy_ranges()
-                cover, jobs = files.plan_compaction(infos, busy_ranges, tick, table.retention_us, core_count)
-                table.is_compact = (
-                    is_served
-                    and not (jobs or busy_ranges or files.may_prepare_expiry(table.retention_us))
-                    and not files.plan_compaction(infos, (), _NEVER_TICK, table.retention_us)[1]
-                )
+                cover, jobs = files.plan_compaction(infos, busy_ranges, tick, core_count)
+                table.is_compact = is_served and not busy_ranges and files.is_compact(infos, tick)
             if (runs := await table.runs.map_runs([info for span in cover for info in span.runs])) is not None:
                 table.compacted_runs = runs
             for job in jobs:
@@ -239,7 +235,7 @@ class ModelCache:
         """Return whether `table.latest` now has them."""
         models = table.latest
         assert models is not None
-        cover = table.files.find_cover(table.runs.list_runs(), all(models.digests))
+        cover = table.files.find_cover(table.runs.list_runs(), self._tick, True)
         infos = [info for span in cover for info in span.runs]
         if infos == [run.info for run in models.runs]:
             return True

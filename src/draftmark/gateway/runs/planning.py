@@ -7,6 +7,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from draftmark.controller.view import ModelKind, ModelRecord
@@ -15,18 +16,20 @@ from draftmark.model.fitting.settings import FittingSettings
 
 MAX_RUN_SHARE = 0.25  # Of the host's budget, since a run and its replacement are mapped together for a while.
 MAX_INLINE_COST_S = 0.05  # Of a merge for which the watermark waits.
-BOUNDARY_CORE_COUNT = 0.15  # Of CPU that merging may spend to remove one boundary between runs.
+BOUNDARY_CORE_COUNT = 0.2  # Of CPU that merging may spend to remove one boundary between runs.
 
 _RUN_BYTES_PER_FILE_BYTE, _MIN_RUN_BYTES = 12, 200_000
 _TARGET_SHARE, _RESIZE_SHARE = 0.7, 0.75  # Of a table's budget.
 _BUILD_BYTES_PER_S, _FILE_COST_S = 10_000_000, 0.003
 _MIN_PARALLEL_COST_S, _PARALLEL_BUILD_COUNT = 3.0, 8
+_MAX_STAND_IN_DELAY_S = 2.0
 _MAX_SPAN_COUNT = 6  # Above it, a table's runs are merged even if the sum must be thinned.
 _MAX_FAMILY_COUNTS = {True: 2, False: FittingSettings().max_live_plan_count}  # Of deltas, and of windows.
-_MAX_EXPIRING_SHARE = 1 / 3  # Of a table with retention, in one run. The oldest run is rebuilt for each expiry.
+# Multiples of a run's cost: it is split that long before its first file expires, and is built only twice as early.
+_SPLIT_LEAD_FACTOR, _MERGE_LEAD_FACTOR = 3, 6
 _MIN_EXPIRY_LEAD_S, _MIN_PREPARED_COST_S = 5.0, 0.3
 # The costs by which covers are compared, in seconds of building.
-_RUN_COST_S, _REVISION_GAIN_S, _STAND_IN_COST_S = 0.002, 1e-9, 0.2
+_RUN_COST_S, _REVISION_GAIN_S, _STAND_IN_COST_S, _EXPIRING_COST_S = 0.002, 1e-9, 0.2, 0.1
 
 
 class Span(NamedTuple):
@@ -73,15 +76,19 @@ def _label_families(records: Sequence[ModelRecord]) -> list[int]:
     return [label for label, family in enumerate(families) for _ in family]
 
 
+@dataclass
 class TableFiles:
-    """The model files of one version of a table. Each of `records` has a file and rows."""
+    """The model files of one version of a table. A `tick` is the current watermark."""
 
-    def __init__(
-        self, records: Sequence[ModelRecord], row_version: str, budget_bytes: float, max_run_bytes: float
-    ) -> None:
-        self.records, self.row_version = records, row_version
+    records: Sequence[ModelRecord]  # Each has a file and rows.
+    row_version: str | None  # As in `RunInfo`.
+    retention_us: int | None
+    budget_bytes: float
+    max_run_bytes: float
+
+    def __post_init__(self) -> None:
+        records = self.records
         self.digests = tuple(record.file.digest for record in records if record.file)
-        self.budget_bytes, self.max_run_bytes = budget_bytes, max_run_bytes
         self._byte_offsets = [0, *itertools.accumulate(record.size_bytes for record in records)]
         self._row_offsets = [0, *itertools.accumulate(record.rows.row_count for record in records)]
         self._families: list[int] = []
@@ -92,23 +99,37 @@ class TableFiles:
     def predict_cost_s(self, span: Span) -> float:
         return self.count_file_bytes(span) / _BUILD_BYTES_PER_S + (span.stop - span.start) * _FILE_COST_S
 
-    def find_cover(self, runs: Collection[RunInfo], may_stand_in: bool, single_count: int = 0) -> list[Span]:
+    def _is_expiring(self, span: Span, tick: int, lead_factor: float) -> bool:
+        """Return whether retention will soon drop a part of `span`, whose remainder would take long to rebuild."""
+        if not self.retention_us or span.stop == span.start + 1:
+            return False
+        cost_s, remaining_us = (
+            self.predict_cost_s(span),
+            self.records[span.start].rows.end.tick + self.retention_us - tick,
+        )
+        return cost_s > _MIN_PREPARED_COST_S and remaining_us < 1e6 * (_MIN_EXPIRY_LEAD_S + lead_factor * cost_s)
+
+    def find_cover(self, runs: Collection[RunInfo], tick: int, is_temporary: bool) -> list[Span]:
         """Return the spans that need the least building, and then the fewest runs.
 
-        Each of the first `single_count` files gets a span of its own.
+        Only if `is_temporary`, stand-ins and expiring runs may save a build.
         """
         runs, runs_by_digest = sorted(runs, key=lambda run: (run.rows.start.tick, run.digests)), defaultdict(list)
         for run in runs:
             runs_by_digest[run.digests[0]].append(run)
-        stand_ins = [run for run in runs if run.row_version == self.row_version] if may_stand_in else []
+        stand_ins = [run for run in runs if run.row_version == self.row_version is not None and is_temporary]
         stand_in_ticks = {run.rows.start.tick for run in stand_ins}
         best: dict[int, tuple[float, Span]] = {0: (0.0, Span(0, 0))}  # By stop.
         for start, digest in enumerate(self.digests):
             options = [(self.predict_cost_s(Span(start, start + 1)), Span(start, start + 1))]
             for run in runs_by_digest.get(digest, ()):
-                stop = start + len(run.digests)
-                if run.digests == self.digests[start:stop] and (start >= single_count or stop == start + 1):
-                    options.append((_RUN_COST_S - _REVISION_GAIN_S * run.revision, Span(start, stop, (run,))))
+                span = Span(start, start + len(run.digests), (run,))
+                if run.digests != self.digests[start : span.stop]:
+                    continue
+                if not (is_expiring := self._is_expiring(span, tick, _SPLIT_LEAD_FACTOR)) or is_temporary:
+                    options.append(
+                        (_RUN_COST_S + _EXPIRING_COST_S * is_expiring - _REVISION_GAIN_S * run.revision, span)
+                    )
             if self.records[start].rows.start.tick in stand_in_ticks:
                 spans = self._list_stand_ins(start, stand_ins)
                 options += ((_STAND_IN_COST_S + _RUN_COST_S * len(span.runs), span) for span in spans)
@@ -155,7 +176,7 @@ class TableFiles:
             int(min(each, self.max_run_bytes)) for each in divide_budget(demands, _TARGET_SHARE * self.budget_bytes)
         ]
 
-    def _merge_spans(self, cover: Iterable[Span], is_due: Callable[[Span, Span, float], bool]) -> list[Span]:
+    def _merge_spans(self, cover: Iterable[Span], tick: int, is_due: Callable[[Span, Span, float], bool]) -> list[Span]:
         """Join neighbors, the newest first. `is_due` also gets the cost of rebuilding what they have built."""
         self._families = self._families or _label_families(self.records)
         pending, merged = list(cover), list[Span]()
@@ -169,50 +190,41 @@ class TableFiles:
                 added_cost_s = sum(self.predict_cost_s(span) for span in (older, newer) if span.runs)
                 is_small = self._estimate_demand(joined) <= self.max_run_bytes or span_count > _MAX_SPAN_COUNT
                 is_allowed = is_small if added_cost_s else self.predict_cost_s(joined) <= max_piece_cost_s
-                if is_allowed and is_due(older, newer, added_cost_s):
+                if (
+                    is_allowed
+                    and not self._is_expiring(joined, tick, _MERGE_LEAD_FACTOR)
+                    and is_due(older, newer, added_cost_s)
+                ):
                     merged[-1], span_count = joined, span_count - bool(older.runs)
                     continue
             merged.append(older)
         return merged[::-1]
 
-    def plan_serving(self, runs: Collection[RunInfo], may_stand_in: bool, max_inline_cost_s: float) -> list[Job]:
-        """Return a cover that is ready soon. Only its spans without runs need building."""
+    def plan_serving(self, runs: Collection[RunInfo], tick: int, max_inline_cost_s: float | None) -> list[Job]:
+        """Return a cover that is ready soon, or a lasting one without `max_inline_cost_s`. Build spans without runs."""
 
         def is_due(older: Span, newer: Span, added_cost_s: float) -> bool:
-            is_cheap = self.predict_cost_s(Span(older.start, newer.stop)) <= max_inline_cost_s
+            is_cheap = self.predict_cost_s(Span(older.start, newer.stop)) <= (max_inline_cost_s or 0)
             return not added_cost_s or (is_cheap and not newer.runs)
 
-        cover = self._merge_spans(self.find_cover(runs, may_stand_in), is_due)
+        cover = self._merge_spans(self.find_cover(runs, tick, max_inline_cost_s is not None), tick, is_due)
         return list(map(Job, cover, self._divide_budget(cover)))
-
-    def _predict_expiry_cost_s(self) -> float:
-        return _MAX_EXPIRING_SHARE * self.predict_cost_s(Span(0, len(self.records)))
-
-    def may_prepare_expiry(self, retention_us: int | None) -> bool:
-        return bool(retention_us) and self._predict_expiry_cost_s() > _MIN_PREPARED_COST_S
-
-    def _count_expiring_files(self, tick: int, retention_us: int | None) -> int:
-        """Return the number of files that may expire before the rest of their run could be rebuilt."""
-        if not (retention_us and self.may_prepare_expiry(retention_us)):
-            return 0
-        expiry_tick = tick - retention_us + 1e6 * (_MIN_EXPIRY_LEAD_S + 3 * self._predict_expiry_cost_s())
-        return sum(record.rows.end.tick <= expiry_tick for record in self.records)
 
     def plan_compaction(
         self,
         runs: Collection[RunInfo],
         busy_ranges: Collection[tuple[int, int]],
         tick: int,
-        retention_us: int | None,
         core_count: float = BOUNDARY_CORE_COUNT,
     ) -> tuple[list[Span], list[Job]]:
         """Return the cover without stand-ins, and the jobs that are due at `tick`, outside `busy_ranges`.
 
         As in ski rental, a boundary between runs is removed once `core_count` times its age pays for the merge.
         """
-        single_count = self._count_expiring_files(tick, retention_us)
-        cover = self.find_cover(runs, False, single_count)
-        max_cost_s = max(self._predict_expiry_cost_s(), _MIN_PREPARED_COST_S) if retention_us else math.inf
+        cover = self.find_cover(runs, tick, False)
+        missing_costs_s = {0: 0.0}  # Of the spans without runs before each boundary.
+        for span in cover:
+            missing_costs_s[span.stop] = missing_costs_s[span.start] + self.predict_cost_s(span) * (not span.runs)
 
         def is_busy(span: Span) -> bool:
             start_tick, end_tick = self.records[span.start].rows.start.tick, self.records[span.stop - 1].rows.end.tick
@@ -220,13 +232,20 @@ class TableFiles:
 
         def is_due(older: Span, newer: Span, added_cost_s: float) -> bool:
             joined, age_s = Span(older.start, newer.stop), (tick - self.records[newer.start].rows.start.tick) / 1e6
-            is_allowed = older.start >= single_count and self.predict_cost_s(joined) <= max_cost_s
-            return is_allowed and not is_busy(joined) and added_cost_s <= core_count * max(age_s, 0)
+            # Stand-ins cannot be merged, so they accumulate while a long build has the files that replace them.
+            new_cost_s = missing_costs_s[joined.stop] - missing_costs_s[joined.start]
+            is_allowed = not new_cost_s or self.predict_cost_s(joined) <= new_cost_s + _MAX_STAND_IN_DELAY_S
+            return is_allowed and not is_busy(joined) and added_cost_s <= core_count * max(age_s, 1e-6)
 
-        merged = self._merge_spans(cover, is_due)
+        merged = self._merge_spans(cover, tick, is_due)
         shares = list(map(Job, merged, self._divide_budget(merged)))
         jobs = [job for job in shares if not job.span.runs] + self._plan_resizing(shares)
         return cover, [job for job in jobs if not is_busy(job.span)]
+
+    def is_compact(self, runs: Collection[RunInfo], tick: int) -> bool:
+        """Return whether no job is due, and none will be while the files stay the same."""
+        cover, jobs = self.plan_compaction(runs, (), tick, math.inf)
+        return not jobs and not any(self._is_expiring(span, tick, math.inf) for span in cover)
 
     def _plan_resizing(self, shares: list[Job]) -> list[Job]:
         """Return at most one job, for the run whose size is furthest from its share."""

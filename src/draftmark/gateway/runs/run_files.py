@@ -36,7 +36,9 @@ _PROCESS_START_TIME_S = time.time()
 class RunInfo(msgspec.Struct, frozen=True):
     digests: tuple[str, ...]  # Of its model files.
     rows: RowRange
-    row_version: str  # Two ranges with the same one, the same cuts and the same `row_count` have the same rows.
+    # Two ranges with the same one, the same cuts and the same `row_count` have the same rows. None if the table's other
+    # files were not all available, so that `rows` may have a gap.
+    row_version: str | None
     revision: int  # Of the runs with these `digests`. A rebuild for another `max_bytes` increments it.
     max_bytes: int
     is_reduced: bool = False  # Whether it was thinned or coarsened to `max_bytes`.

@@ -102,11 +102,11 @@ class TableRuns:
             runs.append(run)
         return runs
 
-    async def load_cover(self, files: TableFiles, may_stand_in: bool, max_inline_cost_s: float) -> list[Run]:
-        """Return runs that have exactly the rows of `files`."""
+    async def load_cover(self, files: TableFiles, tick: int, max_inline_cost_s: float | None) -> list[Run]:
+        """Return runs that have exactly the rows of `files`. The arguments are those of `plan_serving`."""
         await self.refresh_listing()
         while True:
-            jobs = files.plan_serving(self.list_runs(), may_stand_in, max_inline_cost_s)
+            jobs = files.plan_serving(self.list_runs(), tick, max_inline_cost_s)
             if (runs := await self.map_runs([info for job in jobs for info in job.span.runs])) is not None:
                 break
         builds = [self.start_build(files, job) for job in jobs if not job.span.runs]
