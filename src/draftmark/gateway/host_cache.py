@@ -28,6 +28,7 @@ _MIN_LARGE_BYTES = 32 << 20  # Its disk accesses have no timeout, and its downlo
 _CACHE_TIMEOUT_S = 0.7  # For one disk access to a file of no size. After it, the file stays in memory.
 _MIN_CACHE_BYTES_PER_S = 10_000_000
 _CACHE_BYPASS_S = 10.0
+_RELEASE_DELAY_S = 0.1  # By then, no other reference to a written buffer remains.
 
 
 class HostCache:
@@ -93,12 +94,19 @@ class HostCache:
                     return cached
                 content = await produce()
                 await self.access_disk(len(content), store.write_file, key, content)
-                return await self.access_disk(len(content), store.map_file, key, False) or content
+                cached = await self.access_disk(len(content), store.map_file, key, False)
+                if len(content) >= _MIN_LARGE_BYTES:  # Freeing it takes too long for the event loop.
+                    asyncio.get_running_loop().call_later(_RELEASE_DELAY_S, self._release_buffers, [content])
+                return cached or content
         except OSError as error:
             if isinstance(error, TimeoutError):
                 self._bypass_disk()
             logger.warning("keeping the file %s in memory, because the cache failed: %r", key, error)
             return content or await produce()
+
+    def _release_buffers(self, buffers: list[memoryview]) -> None:
+        with contextlib.suppress(RuntimeError):  # After `close`.
+            self._executors[True].submit(buffers.clear)
 
     def _bypass_disk(self) -> None:
         self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S

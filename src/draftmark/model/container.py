@@ -53,19 +53,27 @@ class _Index(msgspec.Struct):
     arrays: list[_ArrayEntry]
 
 
-def pack_arrays(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> bytes:
-    """Return the file of `header`, of the arrays within it, and of the named `arrays`."""
+def list_file_parts(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> list[bytes | memoryview]:
+    """Return the consecutive parts of the file of `header`, of the arrays within it, and of the named `arrays`."""
     all_arrays = dict(arrays or {})
     encoded_header = msgspec.msgpack.encode(header, enc_hook=partial(_encode_value, all_arrays, {}))
     entries = [_ArrayEntry(name, _describe_dtype(array.dtype), array.shape) for name, array in all_arrays.items()]
     index = msgspec.msgpack.encode(_Index(msgspec.Raw(encoded_header), entries))
-    output = io.BytesIO()  # It grows in place and hands over its buffer, so a large model is copied only once.
-    output.write(_PREFIX.pack(MAGIC, FORMAT_VERSION, len(index), xxhash.xxh3_64_intdigest(index)) + index)
+    parts: list[bytes | memoryview] = [
+        _PREFIX.pack(MAGIC, FORMAT_VERSION, len(index), xxhash.xxh3_64_intdigest(index)) + index
+    ]
+    offset = len(parts[0])
     for array in all_arrays.values():
-        output.write(bytes(-output.tell() % _ALIGNMENT))
-        data = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
-        for start in range(0, len(data), _COPY_BYTES):  # Other threads can take the GIL between the writes.
-            output.write(data[start : start + _COPY_BYTES])
+        parts += bytes(-offset % _ALIGNMENT), np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+        offset += len(parts[-2]) + len(parts[-1])
+    return parts
+
+
+def pack_arrays(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> bytes:
+    output = io.BytesIO()  # It grows in place and hands over its buffer, so a large model is copied only once.
+    for part in list_file_parts(header, arrays):
+        for start in range(0, len(part), _COPY_BYTES):  # Other threads can take the GIL between the writes.
+            output.write(part[start : start + _COPY_BYTES])
     return output.getvalue()
 
 

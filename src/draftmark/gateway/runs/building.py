@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from draftmark.gateway.runs.run_files import RunInfo, pack_trailer
+from draftmark.gateway.runs.run_files import RunInfo, append_trailer
 from draftmark.model.coding.synopsis_format import decode_synopsis
-from draftmark.model.container import pack_arrays
+from draftmark.model.container import list_file_parts
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
 from draftmark.model.fitting.merging import merge_synopses
@@ -100,7 +100,7 @@ class _RunBuilder:
         sample_bytes = max_bytes - min(_STORED_VALUE_BYTES * _count_values(synopsis), grid_bytes)
         return self._thin_sample(synopsis, _choose_level(_count_levels(synopsis), sample_bytes / row_bytes))
 
-    def build_file(self) -> list[bytes]:
+    def build_file(self) -> list[Buffer]:
         """Each stratum keeps one entry, and a sample may keep `exact_row_count` rows, whatever `max_bytes` is."""
         info, synopsis = self._request.info, self._add_files()
         if synopsis.row_count != info.rows.row_count:
@@ -117,11 +117,12 @@ class _RunBuilder:
             target_bytes = (sample_bytes + _STORED_VALUE_BYTES * _count_values(synopsis)) * info.max_bytes / size_bytes
             target_bytes *= 0.9
         del synopsis, reduced
-        body = pack_arrays(stored)
-        info = replace(info, is_reduced=self._is_reduced, size_bytes=len(body), point_bytes=int(self._point_bytes))
-        return [body, pack_trailer(body, info)]
+        parts = list_file_parts(stored)
+        size_bytes = sum(map(len, parts))
+        info = replace(info, is_reduced=self._is_reduced, size_bytes=size_bytes, point_bytes=int(self._point_bytes))
+        return append_trailer(parts, info)
 
 
-def build_run(request: BuildRequest, contents: Sequence[Buffer]) -> list[bytes]:
+def build_run(request: BuildRequest, contents: Sequence[Buffer]) -> list[Buffer]:
     """Return the consecutive parts of the file."""
     return _RunBuilder(request, contents).build_file()

@@ -11,7 +11,7 @@ import os
 import struct
 import time
 import weakref
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -59,11 +59,12 @@ class _WritableAlias:
         self.__array_interface__ = self._data.__array_interface__ | {"data": (self._data.ctypes.data, False)}
 
 
-def pack_trailer(body: Buffer, info: RunInfo | None) -> bytes:
-    """Return what follows `body` in a file."""
-    hasher, data = xxhash.xxh3_128(body), msgspec.msgpack.encode(info)
-    hasher.update(data)
-    return data + _TRAILER.pack(len(data), hasher.hexdigest().encode())
+def append_trailer(body_parts: Sequence[Buffer], info: RunInfo | None) -> list[Buffer]:
+    """Return the consecutive parts of a file."""
+    hasher, parts = xxhash.xxh3_128(), [*body_parts, msgspec.msgpack.encode(info)]
+    for part in parts:
+        hasher.update(part)
+    return [*parts, _TRAILER.pack(len(parts[-1]), hasher.hexdigest().encode())]
 
 
 def _split_file(content: memoryview) -> tuple[memoryview, memoryview, bytes]:

@@ -18,9 +18,17 @@ from draftmark.errors import DraftmarkError
 from draftmark.gateway.host_cache import HostCache
 from draftmark.gateway.runs.building import BuildRequest
 from draftmark.gateway.runs.planning import Job, TableFiles, estimate_run_bytes
-from draftmark.gateway.runs.run_files import Listing, Run, RunDirectory, RunInfo, format_key, pack_trailer, unpack_body
+from draftmark.gateway.runs.run_files import (
+    Listing,
+    Run,
+    RunDirectory,
+    RunInfo,
+    append_trailer,
+    format_key,
+    unpack_body,
+)
 from draftmark.gateway.runs.workers import WorkerPool
-from draftmark.model.container import pack_arrays
+from draftmark.model.container import list_file_parts
 from draftmark.model.estimation.table_view import Dictionary, unite_listed_dictionaries
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.tasks import cancel_tasks, gather_or_cancel
@@ -170,8 +178,7 @@ class TableRuns:
             return await store.run_in_thread(unite_listed_dictionaries, synopses)
 
         def pack_dictionaries() -> memoryview:
-            body = pack_arrays(unite_listed_dictionaries(synopses))
-            return memoryview(body + pack_trailer(body, None))
+            return memoryview(b"".join(append_trailer(list_file_parts(unite_listed_dictionaries(synopses)), None)))
 
         key = format_key(self._table_id, compute_digest(b"".join(run.checksum for run in runs)) + ".dictionaries")
         content = await store.cache.get_file(store.directory, key, 0, lambda: store.run_in_thread(pack_dictionaries))

@@ -7,7 +7,6 @@ share its loaded modules and kernels, touch no file, and end with the gateway.
 import asyncio
 import contextlib
 import logging
-import mmap
 import os
 import signal
 import socket
@@ -19,15 +18,16 @@ from concurrent.futures import Executor
 from typing import NoReturn
 
 import msgspec
+import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.runs.building import BuildRequest, build_run
+from draftmark.model.estimation.sample_layout import allocate_zeros
 from draftmark.storage.model_files import Buffer
 
 logger = logging.getLogger(__name__)
 
 _LENGTH = struct.Struct("<Q")
-_MIN_MAPPED_BYTES = 1 << 20
 _IDLE_TIMEOUT_S = 30.0
 
 _fork_server: socket.socket | None = None
@@ -39,9 +39,7 @@ def _send_frame(connection: socket.socket, *parts: Buffer) -> None:
 
 
 def _receive_bytes(connection: socket.socket, size_bytes: int) -> memoryview:
-    """A large buffer is mapped, since `bytearray` would zero it while it holds the GIL."""
-    is_large = size_bytes >= _MIN_MAPPED_BYTES
-    remainder = content = memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE) if is_large else bytearray(size_bytes))
+    remainder = content = allocate_zeros(size_bytes, np.uint8).data
     while remainder:
         if not (received_bytes := connection.recv_into(remainder, 0, socket.MSG_WAITALL)):
             raise ConnectionResetError("the other process has closed the connection")
