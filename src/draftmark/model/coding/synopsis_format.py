@@ -15,6 +15,7 @@ from draftmark.model.coding.samples import SAMPLE_TYPES, decode_sample, encode_s
 from draftmark.model.coding.tables import code_concatenated_tables
 from draftmark.model.coding.tiers import Precision, TierCoder
 from draftmark.model.synopsis.parts import ColumnSummary, Grid, Moment, StratumSet, Synopsis, Tier
+from draftmark.model.synopsis.sketches import SketchSet
 from draftmark.model.synopsis.structure import Structure
 from draftmark.schema import TableSchema
 
@@ -57,6 +58,7 @@ class _Header(msgspec.Struct, array_like=True):
     stratum_sets: list[tuple[tuple[str, ...], list[_TierHeader]]]
     summaries: dict[str, _SummaryHeader]
     sample: tuple[int, int, dict[str, tuple[int, bool]]]  # The arguments of `decode_sample`.
+    sketch_sets: tuple[SketchSet, ...] = ()
 
 
 def encode_synopsis(synopsis: Synopsis, precision: Precision, seed: int, reference: Reference | None = None) -> bytes:
@@ -94,6 +96,7 @@ def decode_synopsis(data: bytes, reference: Reference | None = None) -> Synopsis
         {name: _allocate_summary(each) for name, each in header.summaries.items()},
         decode_sample(decoder, schema, *header.sample),
         header.has_attained_extremes,
+        header.sketch_sets,
     )
     _code_tables(decoder, synopsis, header, reference)
     return synopsis
@@ -138,6 +141,7 @@ def _create_header(synopsis: Synopsis, precision: Precision, seed: int, referenc
             for name, each in synopsis.summaries.items()
         },
         (sample.level, len(sample.levels), sample_layout),
+        synopsis.sketch_sets,
     )
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.conditions import compile_conditions
+from draftmark.model.estimation.distinct_counts import estimate_distinct_counts
 from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.explanation import describe_measures, describe_synopses
 from draftmark.model.estimation.grouping import Grouping
@@ -56,8 +57,12 @@ class ModelSet:
             return self._scan_samples(aggregation)
         view, top = self._view, aggregation.top_groups
         view.check_columns(aggregation)
-        confidence = 1 - (1 - confidence) * aggregation.miss_rate_share
-        evaluation = Evaluation(view, aggregation, widening * compute_quantile(confidence), effort)
+        quantile = widening * compute_quantile(1 - (1 - confidence) * aggregation.miss_rate_share)
+        if [measure.function for measure in aggregation.measures] == ["count_distinct"]:
+            if self._is_complete:
+                return self._scan_samples(aggregation)
+            return estimate_distinct_counts(view, aggregation, quantile, effort)
+        evaluation = Evaluation(view, aggregation, quantile, effort)
         try:
             grouping = Grouping(view, aggregation.group_keys, compile_conditions(view, aggregation.predicate))
         except DraftmarkError as error:

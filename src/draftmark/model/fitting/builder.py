@@ -8,6 +8,7 @@ from draftmark.model.fitting.columns import Dictionary, get_dtype, get_value_typ
 from draftmark.model.fitting.grids import Projection
 from draftmark.model.fitting.plan import Resolution, SetPlan, get_resolution
 from draftmark.model.fitting.sampling import concatenate_samples
+from draftmark.model.fitting.sketches import SketchMerger
 from draftmark.model.fitting.strata import SetBuilder
 from draftmark.model.synopsis.parts import NO_BINS, NULL_CODE, ColumnSummary, Moment, Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.structure import NULL_BIN, Structure
@@ -60,6 +61,7 @@ class SynopsisBuilder:
         self.sets = {plan.columns: SetBuilder(plan, structure, moments) for plan in set_plans}
         self.dictionaries: dict[str, Dictionary] = {}
         self.summaries: dict[str, SummaryBuilder] = {}
+        self._sketches = SketchMerger()
         self.edges = {column.column: column.edges for column in structure.columns}
         empty_columns = {}
         for column in schema.columns:
@@ -88,6 +90,7 @@ class SynopsisBuilder:
             else:
                 summary.row_counts[NULL_BIN] += synopsis.row_count
         self.samples.append(self._translate_sample(synopsis.sample, code_maps, names))
+        self._sketches.add_synopsis(synopsis)
         self.row_count += synopsis.row_count
         self.has_attained_extremes &= synopsis.has_attained_extremes
 
@@ -132,7 +135,7 @@ class SynopsisBuilder:
         sets = tuple(builder.build_set() for builder in self.sets.values())
         summaries = {name: summary.build_summary() for name, summary in self.summaries.items()}
         parts = self.structure, dictionaries, self.moments, sets, summaries, sample
-        return Synopsis(self.schema, self.row_count, *parts, self.has_attained_extremes)
+        return Synopsis(self.schema, self.row_count, *parts, self.has_attained_extremes, self._sketches.build_sets())
 
     def _compact_dictionary(self, name: str, sample_columns: dict[str, pa.Array]) -> pa.Array:
         """Return the values that the structure or the sample uses, and renumber `sample_columns[name]`."""

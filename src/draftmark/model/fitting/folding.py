@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.model.fitting import kernels, sampling
 from draftmark.model.fitting.bins import find_bins
@@ -11,6 +12,7 @@ from draftmark.model.fitting.builder import SynopsisBuilder
 from draftmark.model.fitting.columns import read_arrays, read_measures, read_numbers
 from draftmark.model.fitting.kernels import RowBlock
 from draftmark.model.fitting.plan import Plan
+from draftmark.model.fitting.sketches import SketchFolder
 from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.synopsis.parts import NULL_CODE, Moment, Sample, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
@@ -58,6 +60,7 @@ class _RowFolder:
         self._builder = SynopsisBuilder(schema, plan.structure, plan.dictionaries, plan.moments, plan.stratum_sets)
         self._level = MAX_LEVEL if level is None else level
         self._code_counts = np.zeros(MAX_LEVEL + 1)
+        self._sketch_folders = list(map(SketchFolder, plan.sketches))
         empty = self._builder.samples[0]
         self._sample_names = [name for name in empty.columns if name not in plan.omitted_columns]
         self._builder.samples[0] = Sample(
@@ -77,7 +80,11 @@ class _RowFolder:
         for name in builder.edges.keys() & codes.keys():
             all_codes = np.arange(len(builder.dictionaries[name].values) + 1)
             bins[name] = find_bins(builder.edges[name], all_codes, all_codes != NULL_CODE).take(codes[name])
-        block = self._create_block(arrays, measures, [bins[name] for name in builder.edges])
+        time_column = self._schema.time_column
+        times = read_numbers(arrays[time_column] if time_column else pa.array(np.zeros(row_count, np.int64)))[0]
+        for folder in self._sketch_folders:
+            folder.add_rows(arrays, times)
+        block = self._create_block(times, measures, [bins[name] for name in builder.edges])
         for columns, stratum_set in list(builder.sets.items()):
             stratum_set.add_rows(block, [codes[name] for name in columns])
             if len(columns) == 2 and stratum_set.count_strata() > self._plan.max_pair_count:
@@ -140,14 +147,13 @@ class _RowFolder:
         summary.widen_limits(*kernels.find_limits(values, is_valid, inverse_sizes))
         return bins
 
-    def _create_block(self, arrays: dict[str, pa.Array], measures: np.ndarray, bins: list[np.ndarray]) -> RowBlock:
-        builder, row_count, time_column = self._builder, measures.shape[1], self._schema.time_column
-        times = arrays[time_column] if time_column else pa.array(np.zeros(row_count, np.int64))
+    def _create_block(self, times: np.ndarray, measures: np.ndarray, bins: list[np.ndarray]) -> RowBlock:
+        builder, row_count = self._builder, measures.shape[1]
         null_measures = [builder.measures.index(each.column) for each in builder.moments if each.kind == "nulls"]
         moments = allocate_aligned((row_count, kernels.pad_moment_count(len(builder.moments))))
         kernels.write_moments(measures, np.array(null_measures, np.uint32), moments)
         row_bins = np.column_stack(bins) if bins else np.zeros((row_count, 0), np.uint8)
-        return RowBlock(*self._plan.time_axis.assign_buckets(read_numbers(times)[0]), moments, row_bins)
+        return RowBlock(*self._plan.time_axis.assign_buckets(times), moments, row_bins)
 
     def build_synopsis(self) -> Synopsis:
         synopsis = self._builder.build_synopsis()
@@ -158,4 +164,4 @@ class _RowFolder:
                 np.nextafter(
                     tier.extremes, [-np.inf, np.inf], out=tier.extremes, where=is_rounded & is_integer[:, None]
                 )
-        return synopsis
+        return replace(synopsis, sketch_sets=tuple(filter(None, map(SketchFolder.build_set, self._sketch_folders))))

@@ -10,6 +10,7 @@ from draftmark.model.fitting.builder import SynopsisBuilder
 from draftmark.model.fitting.columns import Dictionary
 from draftmark.model.fitting.plan import NO_STRUCTURE, Resolution, SetPlan
 from draftmark.model.fitting.sampling import clear_sample, filter_sample
+from draftmark.model.fitting.sketches import subtract_sketches
 from draftmark.model.synopsis.parts import ColumnSummary, Grid, Moment, Sample, StratumSet, Synopsis, Tier
 from draftmark.model.synopsis.structure import Structure
 from draftmark.schema import TableSchema
@@ -124,6 +125,7 @@ def subtract_synopsis(synopsis: Synopsis, deleted: Synopsis, is_sampled_row_dele
     errors = {name: _bound_addition_error(deleted.summaries.get(name)) for name in synopsis.measures}
     lost = {name for name, error in errors.items() if error > _limit_addition_error(remaining.sample, name)}
     result = merge_synopses([remaining, _drop_measures(negated, lost) if lost else negated])
+    result = replace(result, sketch_sets=subtract_sketches(synopsis, deleted))
     variances = np.square([errors.get(name, 0.0) for name in result.measures])
     if not variances.any():
         return result

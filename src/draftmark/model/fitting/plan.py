@@ -60,6 +60,15 @@ class SizeFunction(msgspec.Struct, frozen=True, eq=False):
     code_shares: np.ndarray  # float64 [size code]: the distribution in the pilot sample.
 
 
+class SketchPlan(msgspec.Struct, frozen=True, array_like=True):
+    """The limits of a `SketchSet` that is fitted to some rows. They decide the calendar unit of its buckets."""
+
+    column: str
+    key_column: str
+    max_cell_count: int
+    max_row_bytes: float  # Per fitted row.
+
+
 class Plan(msgspec.Struct, frozen=True, eq=False):
     """It depends on the rows and on the pilot sample, and never on the random draw of a synopsis's sample."""
 
@@ -72,3 +81,4 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     omitted_columns: tuple[str, ...]  # The long texts that samples do not have.
     max_category_value_count: int  # A larger dictionary loses its stratum set, unless it is a group column's.
     max_pair_count: int = 1_000_000  # A stratum set with more pairs is dropped.
+    sketches: tuple[SketchPlan, ...] = ()

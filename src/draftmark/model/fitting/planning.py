@@ -20,6 +20,7 @@ from draftmark.model.fitting.resolutions import Budget, ResolutionLadder, Stratu
 from draftmark.model.fitting.roles import choose_roles
 from draftmark.model.fitting.sampling import draw_uniforms, learn_size_function
 from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.fitting.sketch_planning import plan_sketches
 from draftmark.model.fitting.structures import fits_as_well, learn_structure
 from draftmark.model.fitting.time_buckets import MAX_WIDTH, create_time_axis, find_core_ranges
 from draftmark.model.synopsis.parts import ROWS, Moment, Synopsis
@@ -104,7 +105,8 @@ def create_plan(
     set_plans = tuple(ladder.create_set_plan(*item) for item in zip(sets, all_steps, strict=True))
     width = min(tier.resolution.totals_width for set_plan in set_plans for tier in set_plan.tiers)
     time_axis = create_time_axis(core_ranges, width, int(min(2 * duration, MAX_WIDTH >> 2)))
-    return replace(counting_plan, dictionaries=dictionaries, time_axis=time_axis, stratum_sets=set_plans)
+    plan = replace(counting_plan, dictionaries=dictionaries, time_axis=time_axis, stratum_sets=set_plans)
+    return replace(plan, sketches=plan_sketches(pilot, counts, budget._replace(duration=duration), settings))
 
 
 def _translate_strata(
@@ -143,4 +145,5 @@ def create_delta_plan(plan: Plan, host_count: int, settings: FittingSettings) ->
         resolution = Resolution(has_sums=has_sums, has_extremes=has_sums) if set_plan.columns else table
         if is_full or len(set_plan.columns) < 2:
             sets.append(SetPlan(set_plan.columns, (TierPlan(set_plan.list_codes(), resolution),), resolution))
-    return replace(plan, structure=NO_STRUCTURE, stratum_sets=tuple(sets))
+    sketches = tuple(each for each in plan.sketches if is_full and not each.key_column)
+    return replace(plan, structure=NO_STRUCTURE, stratum_sets=tuple(sets), sketches=sketches)

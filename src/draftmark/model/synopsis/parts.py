@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.model.synopsis.sketches import SketchSet
 from draftmark.model.synopsis.structure import Structure
 from draftmark.schema import TableSchema
 
@@ -100,6 +101,7 @@ class Synopsis(msgspec.Struct, frozen=True, eq=False):
     summaries: dict[str, ColumnSummary]
     sample: Sample
     has_attained_extremes: bool = True  # Whether a row has each extreme of a summary. Deletions leave only limits.
+    sketch_sets: tuple[SketchSet, ...] = ()
 
     @property
     def measures(self) -> tuple[str, ...]:

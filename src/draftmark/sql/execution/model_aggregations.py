@@ -130,7 +130,8 @@ def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: 
         _count_distinct(schema, aggregation, measure, groups, estimate) if _is_derived(measure) else interval
         for measure, interval in zip(aggregation.measures, groups.measures, strict=True)
     ]
-    return replace_fields(groups, measures=tuple(intervals))
+    # No estimate narrows a distinct count that the limits of listed values and of sketches leave wide.
+    return replace_fields(groups, measures=tuple(intervals), is_scan_preferred=True)
 
 
 def _split_by_labels(
