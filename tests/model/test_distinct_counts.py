@@ -19,9 +19,8 @@ from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.sketch_planning import get_sketch_file_share
 from draftmark.model.fitting.sketches import MAX_BUCKET_COUNT
 from draftmark.sql.time_zones import DAY_US
-from tests.model.local_table import LocalTable, create_rows
 from tests.model.fitting_tables import plan_rows
-from tests.model.model_sets import build_table
+from tests.model.local_table import LocalTable, create_rows
 
 ROW_COUNT, DAY_COUNT, SAMPLE_LEVEL = 200_000, 6, 20
 FIRST_DAY_US = int(np.datetime64("2026-01-29", "us").astype(np.int64))
@@ -52,7 +51,7 @@ def generate_users(type_name="BIGINT"):
 
 @cache
 def get_table(state, type_name):
-    return build_table(*generate_users(type_name), state, settings=SETTINGS)
+    return LocalTable.build_in_state(state, *generate_users(type_name), settings=SETTINGS)
 
 
 def fit_rows(schema, rows, sketches=SKETCHES, level=SAMPLE_LEVEL, seed=0):

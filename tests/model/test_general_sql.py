@@ -130,7 +130,7 @@ def test_settled_grids_answer_exactly(sql):
         ("SELECT COUNT(*) FROM events GROUP BY customer_id", "too many distinct values"),
         ("SELECT COUNT(*) FROM events GROUP BY weight", "DOUBLE PRECISION"),
         ("SELECT MAX(status) FROM events", "texts"),
-        ("SELECT COUNT(DISTINCT customer_id) FROM events", "distinct values"),
+        ("SELECT COUNT(DISTINCT customer_id) FROM events WHERE weight > 20", "no sketches"),
     ],
 )
 def test_aggregate_without_a_bound_needs_exact(sql, message):

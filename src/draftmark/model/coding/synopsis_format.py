@@ -10,10 +10,11 @@ import xxhash
 
 from draftmark.model.coding.entropy import Coder
 from draftmark.model.coding.envelope import SYNOPSIS_MAGIC, create_corruption_error, pack_envelope, unpack_envelope
+from draftmark.model.coding.lossless_tiers import choose_lossless_tiers
 from draftmark.model.coding.reference import Reference, create_reference, decode_reference, encode_reference
 from draftmark.model.coding.samples import SAMPLE_TYPES, decode_sample, encode_sample
 from draftmark.model.coding.tables import code_concatenated_tables
-from draftmark.model.coding.tiers import Precision, TierCoder
+from draftmark.model.coding.tiers import Precision, TierCoder, has_rounded_extremes
 from draftmark.model.synopsis.parts import ColumnSummary, Grid, Moment, StratumSet, Synopsis, Tier
 from draftmark.model.synopsis.sketches import SketchSet
 from draftmark.model.synopsis.structure import Structure
@@ -35,6 +36,7 @@ class _TierHeader(msgspec.Struct, array_like=True):
     bin_level: int
     bins: _GridHeader | None
     has_extremes: bool
+    is_lossless: bool = False  # Whether its totals and extremes ignore the precision.
 
 
 class _SummaryHeader(msgspec.Struct, array_like=True):
@@ -59,6 +61,7 @@ class _Header(msgspec.Struct, array_like=True):
     summaries: dict[str, _SummaryHeader]
     sample: tuple[int, int, dict[str, tuple[int, bool]]]  # The arguments of `decode_sample`.
     sketch_sets: tuple[SketchSet, ...] = ()
+    attained_sets: tuple[tuple[str, ...], ...] = ()
 
 
 def encode_synopsis(synopsis: Synopsis, precision: Precision, seed: int, reference: Reference | None = None) -> bytes:
@@ -97,6 +100,7 @@ def decode_synopsis(data: bytes, reference: Reference | None = None) -> Synopsis
         decode_sample(decoder, schema, *header.sample),
         header.has_attained_extremes,
         header.sketch_sets,
+        header.attained_sets,
     )
     _code_tables(decoder, synopsis, header, reference)
     return synopsis
@@ -105,9 +109,11 @@ def decode_synopsis(data: bytes, reference: Reference | None = None) -> Synopsis
 def _code_tables(coder: Coder, synopsis: Synopsis, header: _Header, reference: Reference) -> None:
     tier_coder = TierCoder(coder, synopsis, reference, header.precision)
     tiers = [(stratum_set.columns, tier) for stratum_set in synopsis.stratum_sets for tier in stratum_set.tiers]
-    for index, (columns, tier) in enumerate(tiers):
+    tier_headers = (tier for _, own_tiers in header.stratum_sets for tier in own_tiers)
+    for index, ((columns, tier), tier_header) in enumerate(zip(tiers, tier_headers, strict=True)):
         digest = xxhash.xxh3_128_intdigest(index.to_bytes(8, "little"), header.seed)
-        tier_coder.code_tier(columns, tier, (digest >> 65, digest & (2**63 - 1)))
+        totals_precision = 0.0 if tier_header.is_lossless else header.precision.totals
+        tier_coder.code_tier(columns, tier, totals_precision, (digest >> 65, digest & (2**63 - 1)))
     for dtype in (np.int64, np.float64):
         summaries = (each for each in synopsis.summaries.values() if each.minimums.dtype == dtype)
         parts = zip(*((each.row_counts, each.minimums, each.maximums) for each in summaries), strict=True)
@@ -119,6 +125,12 @@ def _create_header(synopsis: Synopsis, precision: Precision, seed: int, referenc
     sample_layout = {
         name: (SAMPLE_TYPES.index(each.type), each.null_count > 0) for name, each in sample.columns.items()
     }
+    lossless_tiers = choose_lossless_tiers(synopsis, precision.lossless_share)
+    rounded_sets = {
+        each.columns
+        for each in synopsis.stratum_sets
+        if any(has_rounded_extremes(tier, precision.totals) for tier in each.tiers if tier not in lossless_tiers)
+    }
     return _Header(
         reference.digest,
         Precision(*map(float, precision)),
@@ -129,7 +141,10 @@ def _create_header(synopsis: Synopsis, precision: Precision, seed: int, referenc
         synopsis.has_attained_extremes,
         synopsis.moments,
         {name: _split_dictionary(each, shared.dictionaries.get(name)) for name, each in synopsis.dictionaries.items()},
-        [(each.columns, [_describe_tier(tier, precision) for tier in each.tiers]) for each in synopsis.stratum_sets],
+        [
+            (each.columns, [_describe_tier(tier, precision, tier in lossless_tiers) for tier in each.tiers])
+            for each in synopsis.stratum_sets
+        ],
         {
             name: _SummaryHeader(
                 len(each.row_counts),
@@ -142,16 +157,18 @@ def _create_header(synopsis: Synopsis, precision: Precision, seed: int, referenc
         },
         (sample.level, len(sample.levels), sample_layout),
         synopsis.sketch_sets,
+        tuple(columns for columns in synopsis.attained_sets if columns not in rounded_sets),
     )
 
 
-def _describe_tier(tier: Tier, precision: Precision) -> _TierHeader:
+def _describe_tier(tier: Tier, precision: Precision, is_lossless: bool) -> _TierHeader:
     def describe_grid(grid: Grid, grid_precision: float) -> _GridHeader:
         has_noise = grid.noise is not None or (grid_precision > 0 and grid.values.shape[3] > 1)
         return _GridHeader(grid.values.shape, grid.width, has_noise)
 
     bins = describe_grid(tier.bins, precision.bins) if tier.bins else None
-    return _TierHeader(describe_grid(tier.totals, precision.totals), tier.bin_level, bins, tier.extremes is not None)
+    totals = describe_grid(tier.totals, 0.0 if is_lossless else precision.totals)
+    return _TierHeader(totals, tier.bin_level, bins, tier.extremes is not None, is_lossless)
 
 
 def _allocate_summary(header: _SummaryHeader) -> ColumnSummary:

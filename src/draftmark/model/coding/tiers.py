@@ -23,6 +23,11 @@ class Precision(NamedTuple):
 
     totals: float = 0.0
     bins: float = 0.0
+    lossless_share: float = 0.0  # Of the raw bytes, that may be spent on totals and extremes without rounding.
+
+
+def has_rounded_extremes(tier: Tier, totals_precision: float) -> bool:
+    return tier.extremes is not None and len(tier.extremes) >= _MIN_ROUNDED_STRATUM_COUNT and totals_precision > 0
 
 
 class TierCoder:
@@ -35,7 +40,7 @@ class TierCoder:
         self._removed_moment = indices.get(Moment("removed"), 0)
 
     @np.errstate(all="ignore")
-    def code_tier(self, columns: tuple[str, ...], tier: Tier, seeds: tuple[int, int]) -> None:
+    def code_tier(self, columns: tuple[str, ...], tier: Tier, totals_precision: float, seeds: tuple[int, int]) -> None:
         strata, counts = self._reference.get_strata(columns), self._read_counts(tier.totals)
         row_counts = counts.sum(axis=(0, 2))
         indices = self._code_strata(strata, tier.codes, row_counts)
@@ -46,14 +51,14 @@ class TierCoder:
             return
         model = self._reference.create_sum_model(strata, indices, self._synopsis.measures)
         if tier.totals.values.shape[3] > 1:
-            self._code_moments(tier.totals, counts, 1, model, self._precision.totals, seeds[0])
+            self._code_moments(tier.totals, counts, 1, model, totals_precision, seeds[0])
         if tier.bins is not None:
             counts = self._read_counts(tier.bins)
             offsets = self._synopsis.structure.compute_entry_offsets(tier.bin_level)
             self._code_row_counts(tier.bins, counts, row_counts, offsets)
             self._code_moments(tier.bins, counts, int(offsets[1]), model, self._precision.bins, seeds[1])
         if tier.extremes is not None:
-            self._code_extremes(tier.extremes, row_counts, model)
+            self._code_extremes(tier.extremes, row_counts, model, totals_precision > 0)
 
     def _read_counts(self, grid: Grid) -> np.ndarray:
         if self._coder.is_decoding:
@@ -158,12 +163,12 @@ class TierCoder:
         if self._coder.is_decoding and grid.noise is not None:
             grid.noise[:] = expand_codes(codes.T, _NOISE_FRACTION_BITS) + added_noise
 
-    def _code_extremes(self, extremes: np.ndarray, row_counts: np.ndarray, model: SumModel) -> None:
+    def _code_extremes(self, extremes: np.ndarray, row_counts: np.ndarray, model: SumModel, is_rounded: bool) -> None:
         if len(extremes) < _MIN_ROUNDED_STRATUM_COUNT:
             return code_concatenated_tables(
                 self._coder, [list(side.T) for side in extremes.transpose(2, 0, 1)] if extremes.size else []
             )
-        is_rounded, size_classes = self._precision.totals > 0, np.frexp(row_counts)[1]
+        size_classes = np.frexp(row_counts)[1]
         for (lows, highs), means in zip(extremes.transpose(1, 2, 0), model.means.T, strict=True):
             has_values = (lows != np.inf) | (highs != -np.inf)
             limits = [np.where(has_values, lows, 0), np.where(has_values, highs, 0)]

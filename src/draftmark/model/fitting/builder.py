@@ -61,7 +61,7 @@ class SynopsisBuilder:
         self.sets = {plan.columns: SetBuilder(plan, structure, moments) for plan in set_plans}
         self.dictionaries: dict[str, Dictionary] = {}
         self.summaries: dict[str, SummaryBuilder] = {}
-        self._sketches = SketchMerger()
+        self._sketches, self._unattained_sets = SketchMerger(), set[tuple[str, ...]]()
         self.edges = {column.column: column.edges for column in structure.columns}
         empty_columns = {}
         for column in schema.columns:
@@ -83,6 +83,8 @@ class SynopsisBuilder:
         sets = {stratum_set.columns: stratum_set for stratum_set in synopsis.stratum_sets}
         for columns, builder in self.sets.items():
             stratum_set = sets[tuple(name for name in columns if name in names)]
+            if synopsis.row_count and stratum_set.columns not in synopsis.attained_sets:
+                self._unattained_sets.add(columns)
             self._add_set(builder, stratum_set, code_maps, len(synopsis.moments), projection)
         for name, summary in self.summaries.items():
             if name in names:
@@ -135,7 +137,9 @@ class SynopsisBuilder:
         sets = tuple(builder.build_set() for builder in self.sets.values())
         summaries = {name: summary.build_summary() for name, summary in self.summaries.items()}
         parts = self.structure, dictionaries, self.moments, sets, summaries, sample
-        return Synopsis(self.schema, self.row_count, *parts, self.has_attained_extremes, self._sketches.build_sets())
+        attained_sets = tuple(c for c in self.sets if self.has_attained_extremes and c not in self._unattained_sets)
+        optional_parts = self.has_attained_extremes, self._sketches.build_sets(), attained_sets
+        return Synopsis(self.schema, self.row_count, *parts, *optional_parts)
 
     def _compact_dictionary(self, name: str, sample_columns: dict[str, pa.Array]) -> pa.Array:
         """Return the values that the structure or the sample uses, and renumber `sample_columns[name]`."""

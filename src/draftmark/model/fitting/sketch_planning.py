@@ -15,8 +15,7 @@ from draftmark.schema import TableSchema
 from draftmark.sql.time_zones import DAY_US
 from draftmark.storage_types import StorageType
 
-_FILE_SHARE = 0.08  # Of `FittingSettings.file_share`.
-_KEYED_SHARE = 0.4  # Of that.
+_FILE_SHARE, _KEYED_FILE_SHARE = 0.08, 0.03  # Of `FittingSettings.file_share`, for sets without and with keys.
 _MANY_HOSTS_REPORT_SHARE = 0.1  # Of `FittingSettings.report_share`. Each reporter sends sketches of the full size.
 _MIN_VALUE_COUNT = 1000  # In the pilot sample, unless the column is named like an identifier.
 _MIN_COLUMN_COUNT, _MAX_COLUMN_COUNT = 3, 6  # The first get wider buckets if days do not fit.
@@ -59,18 +58,18 @@ def plan_sketches(
     if not (names := _rank_columns(schema, arrays, is_settled=not budget.window_row_count)):
         return ()
     raw_bytes = schema.raw_row_bytes * (budget.window_row_count or counts.row_count)
-    cell_count = _FILE_SHARE * settings.file_share * raw_bytes / MAX_SKETCH_BYTES
+    file_cell_count = settings.file_share * raw_bytes / MAX_SKETCH_BYTES
+    cell_count, keyed_cell_count = _FILE_SHARE * file_cell_count, _KEYED_FILE_SHARE * file_cell_count * is_full
     identifiers = [
         name
         for name in names[:_MAX_KEYED_COLUMN_COUNT]
         if is_identifier_name(schema.get_column(name).public_name) and name not in schema.group_columns
     ]
-    keyed_sets = _choose_keyed_sets(counts, identifiers, _KEYED_SHARE * cell_count * is_full)
+    keyed_sets = _choose_keyed_sets(counts, identifiers, keyed_cell_count)
     cell_counts = {
-        names: min(_KEYED_SHARE * cell_count * key_count / sum(keyed_sets.values()), MAX_CELL_COUNT)
+        names: min(keyed_cell_count * key_count / sum(keyed_sets.values()), MAX_CELL_COUNT)
         for names, key_count in keyed_sets.items()
     }
-    cell_count -= sum(cell_counts.values())
     daily_column_count = int(cell_count / (budget.duration / budget.window_count / DAY_US + 2))
     names = names[: min(max(daily_column_count, _MIN_COLUMN_COUNT), _MAX_COLUMN_COUNT)]
     cell_counts |= {(name, NO_KEY_COLUMN): min(max(cell_count / len(names), 1), MAX_BUCKET_COUNT) for name in names}
@@ -83,4 +82,4 @@ def plan_sketches(
 
 def get_sketch_file_share(plan: Plan, settings: FittingSettings) -> float:
     """Return the share of the raw bytes that the sketches of `plan` may take in files."""
-    return _FILE_SHARE * settings.file_share if plan.sketches else 0.0
+    return settings.file_share * sum({_KEYED_FILE_SHARE if each.key_column else _FILE_SHARE for each in plan.sketches})

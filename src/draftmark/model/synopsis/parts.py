@@ -102,6 +102,8 @@ class Synopsis(msgspec.Struct, frozen=True, eq=False):
     sample: Sample
     has_attained_extremes: bool = True  # Whether a row has each extreme of a summary. Deletions leave only limits.
     sketch_sets: tuple[SketchSet, ...] = ()
+    # The columns of the stratum sets in which a row has each extreme of a tier, unless it is an integer beyond 2^53.
+    attained_sets: tuple[tuple[str, ...], ...] = ()
 
     @property
     def measures(self) -> tuple[str, ...]:

@@ -38,6 +38,7 @@ from draftmark.storage_types import StorageType
 MAX_JOINED_GROUP_COUNT = 256
 
 _COUNT_ROWS = Measure("count")
+_COUNTED_TYPES = (StorageType.TEXT, StorageType.BIGINT)
 
 Estimator = Callable[[Aggregation], GroupEstimates]
 
@@ -83,20 +84,17 @@ def _count_sketched_values(aggregation: Aggregation, groups: GroupEstimates, est
     sketched = estimate(aggregation)
     (interval,) = sketched.measures
     counts = np.array([convert_to_numpy(each) for each in (interval.estimate, interval.low, interval.high)])
-    if sketched.may_be_empty is not None:
-        counts[1, sketched.may_be_empty] = 0
     return np.pad(counts, ((0, 0), (0, 1)))[:, _match_groups(sketched, groups)]
 
 
 def _count_distinct(
-    schema: TableSchema, aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
+    aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
 ) -> Interval:
     """The values that the models list give hard limits, within which sketches estimate. Either may be unavailable."""
     name, predicate = measure.column or "", combine_predicates((aggregation.predicate, measure.filter), True)
     request = Aggregation(predicate, aggregation.group_keys, (Measure("count_distinct", name),))
-    is_listed = name in schema.group_columns or schema.get_column(name).storage_type is StorageType.TEXT
     result = None
-    for count_values in (_count_listed_values, _count_sketched_values)[not is_listed :]:
+    for count_values in (_count_listed_values, _count_sketched_values):
         try:
             counts = count_values(request, groups, estimate)
         except DraftmarkError as error:
@@ -114,20 +112,14 @@ def _count_distinct(
 
 
 def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: Estimator) -> GroupEstimates:
-    for measure in (
-        each for each in aggregation.measures if each.function.startswith(("count_distinct", "percentile_disc"))
-    ):
-        storage_type = schema.get_column(measure.column).storage_type if measure.column else None
-        if measure.function != "count_distinct":
-            if storage_type not in (StorageType.BIGINT, StorageType.DOUBLE):
-                raise build_needs_exact_error("the models answer percentile_disc only of a numeric column")
-        elif storage_type not in (StorageType.TEXT, StorageType.BIGINT):
+    for measure in filter(_is_derived, aggregation.measures):
+        if not measure.column or schema.get_column(measure.column).storage_type not in _COUNTED_TYPES:
             raise build_needs_exact_error("the models answer COUNT(DISTINCT) only of a text, boolean or integer column")
     if not any(map(_is_derived, aggregation.measures)):
         return estimate(aggregation)
     groups = estimate(replace_derived_measures(aggregation))
     intervals = [
-        _count_distinct(schema, aggregation, measure, groups, estimate) if _is_derived(measure) else interval
+        _count_distinct(aggregation, measure, groups, estimate) if _is_derived(measure) else interval
         for measure, interval in zip(aggregation.measures, groups.measures, strict=True)
     ]
     # No estimate narrows a distinct count that the limits of listed values and of sketches leave wide.

@@ -1,0 +1,25 @@
+"""Chooses the tiers whose totals and extremes are not rounded, so that their unfiltered aggregates stay exact."""
+
+import numpy as np
+
+from draftmark.model.synopsis.parts import Synopsis, Tier
+
+_EXTRA_VALUE_BYTES = 4.0  # About what a lossless sum or extreme takes more than a rounded one.
+
+
+def _count_values(tier: Tier, measure_count: int) -> int:
+    extreme_count = 0 if tier.extremes is None else tier.extremes.size
+    return int(np.count_nonzero(tier.totals.values[..., 0])) * measure_count + extreme_count
+
+
+def choose_lossless_tiers(synopsis: Synopsis, raw_share: float) -> set[Tier]:
+    """Return the tiers with the fewest values per row that together add at most `raw_share` of the raw bytes."""
+    costs = {
+        tier: _EXTRA_VALUE_BYTES * _count_values(tier, len(synopsis.measures))
+        for stratum_set in (synopsis.stratum_sets if raw_share else ())
+        for tier in stratum_set.tiers
+        if tier.totals.noise is None and tier.totals.values.shape[3] > 1
+    }
+    tiers = sorted(costs, key=lambda tier: costs[tier] / max(abs(tier.totals.values[..., 0].sum()), 1))
+    max_bytes = raw_share * synopsis.schema.raw_row_bytes * synopsis.row_count
+    return set(tiers[: np.cumsum([costs[tier] for tier in tiers]).searchsorted(max_bytes, "right")])
