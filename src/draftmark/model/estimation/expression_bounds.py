@@ -22,7 +22,6 @@ from draftmark.sql.evaluation.vectors import Vector, load_interval
 from draftmark.sql.expressions import (
     FRACTIONAL_TYPES,
     Call,
-    Constant,
     Expression,
     Slot,
     SqlType,
@@ -84,6 +83,8 @@ class _Inputs:
         slot = Slot(list(self.variables).index(node), node.type)
         if type(node) is Call and node.name == "convert_zone" and not self._is_enumerable(node):
             return create_call("+", (replace_nodes(node.arguments[0], self.replace_node), slot), node.type)
+        if type(node) is Call and node.name == "%" and not self._is_enumerable(node):
+            return create_call("*", (replace_nodes(node.arguments[1], self.replace_node), slot), node.type)
         return slot
 
     def _is_enumerable(self, node: Expression) -> bool:
@@ -101,9 +102,8 @@ class _Inputs:
             return _Variable(np.array([[False, True]]))
         if node.name == "lookup" and node.type is not SqlType.TEXT:
             return self._describe_lookup(node)
-        if node.name == "%" and type(divisor := node.arguments[1]) is Constant and divisor.value:
-            values = np.array([-divisor.value, divisor.value], object)
-            return _enclose_vector(Vector(values, *[np.zeros(2, np.bool_)] * 5), node.type, True)
+        if node.name == "%":  # A factor of the divisor.
+            return _Variable(np.array([[-1, 1]], np.float64 if node.type in FRACTIONAL_TYPES else np.int64))
         if node.name == "field":
             return _Variable(np.array([[0, _MAX_FIELDS.get(node.parameter, _MAX_YEAR)]]))
         return _Variable(np.array([[-DAY_US, DAY_US]]), False) if node.name == "convert_zone" else None
