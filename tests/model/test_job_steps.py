@@ -14,8 +14,8 @@ from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
 from draftmark.model.fitting.sampling import compute_expected_count
 from draftmark.schema import Column
-from tests.synopsis.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, encode_texts, split_rows
-from tests.synopsis.synopsis_checks import check_synopsis
+from tests.model.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, encode_texts, split_rows
+from tests.model.synopsis_checks import check_synopsis
 
 FINE_SETTINGS = replace(SETTINGS, file_share=0.6, grid_share=0.5, report_share=1.0, exact_row_count=100)
 LEVEL, NO_LIMITS = 8, FileLimits(0, np.inf)

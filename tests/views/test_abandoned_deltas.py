@@ -26,8 +26,7 @@ def test_the_loser_of_a_hedge_leaves_the_delta_queue(tmp_path, monkeypatch, hedg
     executor = StallingExecutor()
     monkeypatch.setattr(shard_trainer, "create_delta_executors", lambda: {False: executor})
     monkeypatch.setattr(delta_fetcher, "needs_grouped_deltas", lambda *_: hedge == "group")
-    monkeypatch.setattr(delta_fetcher, "_HEDGE_AFTER_S", 0.2 if hedge == "replica" else TIMEOUT_S)
-    monkeypatch.setattr(delta_fetcher, "_GROUP_HEDGE_AFTER_S", 0.2)
+    monkeypatch.setattr(delta_fetcher, "_HEDGE_AFTER_S", TIMEOUT_S if hedge == "merger" else 0.2)
     monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 0.2 if hedge == "merger" else 10.0)
 
     async def is_cancelled():

@@ -23,7 +23,6 @@ from draftmark.errors import DraftmarkError
 from draftmark.ingest import outbox, writer
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.node import full_disk, hosted_replica, snapshots
-from draftmark.node.checkpoint_store import CheckpointStore
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import survey_nodes
 from draftmark.storage import model_files, purging
@@ -122,13 +121,6 @@ def test_model_file_that_would_use_the_reserve_is_not_written(tmp_path, free_byt
         store.write_file(compute_digest(content), content)
     store.write_file(compute_digest(b"manifest"), b"manifest")
     assert [path.name for path in tmp_path.iterdir()] == [compute_digest(b"manifest")]
-
-
-@pytest.mark.parametrize(("free_mb", "is_written"), [(10, True), (8.5, False)])
-def test_training_checkpoint_that_would_use_the_reserve_is_not_written(tmp_path, free_bytes, free_mb, is_written):
-    free_bytes[tmp_path] = free_mb * MB
-    merger = SimpleNamespace(save_checkpoint=lambda write_content: write_content(bytes(MB)))
-    assert (CheckpointStore(tmp_path).write_checkpoint(merger) is not None) == is_written
 
 
 @pytest.mark.parametrize("fault", ["too_large", "filled_meanwhile", "failed_write"])

@@ -22,13 +22,11 @@ from draftmark.storage.model_files import FileReference, ModelFileStore, compute
 from draftmark.storage.model_transfer import (
     CHUNK_BYTES,
     COPY_MODEL_FILE,
-    MAX_PLAIN_FILE_BYTES,
     READ_MODEL_CHUNK,
-    ChunkEncoder,
-    ChunkRequest,
     FileDistributor,
     FileDownload,
     order_holders,
+    slice_chunk,
 )
 from tests.views.harness import COMMON_CONFIG
 from tests.waiting import wait_until
@@ -86,7 +84,7 @@ def test_transfer_avoids_a_paused_node_and_a_corrupt_copy(tmp_path):
             (tmp_path / "2" / "models" / reference.digest).write_bytes(content[::-1])
             download = FileDownload(contexts["2"], type(reference)(reference.digest, len(content), ("1", "2", "0")))
             assert await download.fetch_content() == content
-            assert download.wire_bytes < len(content) / 10
+            assert download.wire_bytes == len(content)
 
     asyncio.run(scenario())
 
@@ -94,13 +92,13 @@ def test_transfer_avoids_a_paused_node_and_a_corrupt_copy(tmp_path):
 @pytest.mark.parametrize("is_other_copy_lost", [False, True])
 def test_transfer_leaves_a_silent_holder_unless_it_has_the_only_copy(tmp_path, monkeypatch, is_other_copy_lost):
     content = random.Random(1).randbytes(1000) * (CHUNK_BYTES // 1000 + 1)
-    encoder, offsets = ChunkEncoder(), []
+    offsets = []
 
     async def stall_first_transfer(request):
         offsets.append(request.offset)
         if offsets == [0, CHUNK_BYTES]:
             await never_answer(request)
-        return await encoder.encode_chunk(request, memoryview(content))
+        return slice_chunk(memoryview(content), request.offset)
 
     async def scenario():
         async with open_file_servers(tmp_path, 3) as (contexts, _):
@@ -115,15 +113,24 @@ def test_transfer_leaves_a_silent_holder_unless_it_has_the_only_copy(tmp_path, m
     asyncio.run(scenario())
 
 
-def test_concurrent_readers_share_one_encoding_of_a_chunk():
-    content, encoder = memoryview(bytes(MAX_PLAIN_FILE_BYTES + 1)), ChunkEncoder()
+@pytest.mark.parametrize("offset", [-CHUNK_BYTES, 1, CHUNK_BYTES])
+def test_chunk_at_a_wrong_offset_is_refused(offset):
+    with pytest.raises(DraftmarkError, match="offset"):
+        slice_chunk(memoryview(bytes(100)), offset)
+
+
+def test_transfer_leaves_a_holder_whose_chunks_have_the_wrong_size(tmp_path):
+    content = random.Random(1).randbytes(CHUNK_BYTES + 1000)
+
+    async def send_short_chunk(request):
+        return slice_chunk(memoryview(content), request.offset)[:-1]
 
     async def scenario():
-        chunks = await asyncio.gather(*(encoder.encode_chunk(ChunkRequest("a", 0), content) for _ in range(3)))
-        assert chunks[0] is chunks[1] is chunks[2]
-        for offset in (-CHUNK_BYTES, 1, CHUNK_BYTES):
-            with pytest.raises(DraftmarkError, match="offset"):
-                await encoder.encode_chunk(ChunkRequest("a", offset), content)
+        async with open_file_servers(tmp_path, 3) as (contexts, _):
+            (tmp_path / "2" / "models" / compute_digest(content)).write_bytes(content)
+            contexts["1"].rpc_server.register(READ_MODEL_CHUNK, send_short_chunk)
+            reference = FileReference(compute_digest(content), len(content), ("1", "2"))
+            assert await FileDownload(contexts["0"], reference).fetch_content() == content
 
     asyncio.run(scenario())
 

@@ -8,7 +8,8 @@ import pytest
 
 from draftmark.controller import delta_jobs
 from draftmark.coordinator.records import HEARTBEAT_KEY
-from draftmark.node import hosted_replica, model_builder, model_service, shard_trainer
+from draftmark.model.fitting import pilots
+from draftmark.node import hosted_replica, model_service, shard_trainer
 from draftmark.storage import shard_store
 from draftmark.tasks import ExpiringLock, cancel_tasks, gather_or_cancel
 from tests.views.harness import TIMEOUT_S, run_scenario
@@ -44,8 +45,9 @@ class ConcurrencyRecorder:
 def test_node_runs_one_step_of_small_jobs_at_a_time(tmp_path, monkeypatch):
     monkeypatch.setattr(model_service, "SMALL_JOB_HOLD_S", TIMEOUT_S)
     recorder = ConcurrencyRecorder(monkeypatch)
-    recorder.wrap_function(shard_trainer, "answer_request")
-    recorder.wrap_function(model_builder.WindowMerger, "request_reports")
+    recorder.wrap_function(shard_trainer, "draw_pilot_report")
+    recorder.wrap_function(shard_trainer, "fit_report", lambda *arguments: object() if arguments[2].is_delta else None)
+    recorder.wrap_function(pilots, "create_plan_file")
 
     async def scenario(cluster):
         schemas = [await cluster.create_table(f"events_{index}") for index in range(3)]

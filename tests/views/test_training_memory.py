@@ -7,9 +7,8 @@ from contextvars import ContextVar
 import pytest
 
 from draftmark.controller.host_memory import HostMemory
-from draftmark.controller.model_messages import TrainingQueue
-from draftmark.model.training import reports
-from draftmark.node import piece_collector, shard_trainer, training_memory
+from draftmark.controller.model_messages import BuildWindow, SubtractRows, TrainingQueue
+from draftmark.node import shard_trainer, training_memory
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.node.training_memory import MemoryBudget
@@ -18,34 +17,29 @@ from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
 from tests.views.test_successors import open_sql_runner
 
 
-def test_first_level_task_of_a_large_window_takes_a_memory_slot(tmp_path, monkeypatch):
-    monkeypatch.setattr(piece_collector, "_MIN_LARGE_WINDOW_BYTES", 1)
-    requests, train_piece = asyncio.Queue(), ShardTrainer.train_piece
-
-    async def record_request(trainer, request):
-        if request.queue is TrainingQueue.URGENT:
-            requests.put_nowait(request)
-        return await train_piece(trainer, request)
-
-    monkeypatch.setattr(ShardTrainer, "train_piece", record_request)
+def test_report_on_a_large_window_takes_a_memory_slot(tmp_path, monkeypatch):
+    monkeypatch.setattr(shard_trainer, "_MIN_LARGE_TASK_BYTES", 1)
+    slot_names, hold_slot = [], ShardTrainer._hold_slot
+    monkeypatch.setattr(
+        ShardTrainer, "_hold_slot", lambda self, name, count: slot_names.append(name) or hold_slot(self, name, count)
+    )
 
     async def scenario(cluster):
         await cluster.insert_rows(await cluster.create_table(), 60_000)
-        request = await asyncio.wait_for(requests.get(), TIMEOUT_S)
-        assert request.is_large
+        await wait_until(lambda: asyncio.sleep(0, f"memory-{TrainingQueue.URGENT}-small" in slot_names))
 
     run_scenario(tmp_path, scenario)
 
 
 def test_many_keys_need_a_memory_slot_that_no_long_job_holds(tmp_path, monkeypatch):
-    monkeypatch.setattr(piece_collector, "_MIN_LARGE_WINDOW_BYTES", 500_000)  # About twice the window's budget.
+    monkeypatch.setattr(shard_trainer, "_MIN_LARGE_TASK_BYTES", 8_000_000)  # Twice the bytes without keys.
     monkeypatch.setattr(shard_trainer, "read_host_memory", lambda: HostMemory(4 << 30, 4 << 30))
     has_memory_slot, hold_slot = asyncio.Event(), ShardTrainer._hold_slot
 
     @asynccontextmanager
     async def hold_slot_beside_long_job(trainer, name, slot_count):
         async with AsyncExitStack() as stack:
-            if is_memory := name.startswith("memory"):
+            if is_memory := name.startswith("memory-"):
                 await stack.enter_async_context(hold_slot(trainer, "memory", 1))
             await stack.enter_async_context(hold_slot(trainer, name, slot_count))
             if is_memory and slot_count == 1:
@@ -61,34 +55,15 @@ def test_many_keys_need_a_memory_slot_that_no_long_job_holds(tmp_path, monkeypat
     run_scenario(tmp_path, scenario)
 
 
-def test_report_buffers_fewer_rows_on_a_host_without_free_memory(tmp_path, monkeypatch):
-    monkeypatch.setattr(shard_trainer, "read_host_memory", lambda: HostMemory(4 << 30, 0))
-    sizes_bytes, create_buffer = [], reports.RowBuffer
-
-    def record_size(structure, family_count, max_bytes, max_batch_size):
-        sizes_bytes.append(max_bytes)
-        return create_buffer(structure, family_count, max_bytes, max_batch_size)
-
-    monkeypatch.setattr(reports, "RowBuffer", record_size)
-
-    async def scenario(cluster):
-        await cluster.insert_rows(await cluster.create_table(), 60_000)
-        await wait_until(lambda: asyncio.sleep(0, sizes_bytes))
-
-    run_scenario(tmp_path, scenario)
-    assert set(sizes_bytes) == {reports._MIN_PASS_BYTES}
-
-
 def test_merger_reserves_memory_for_the_window_that_it_builds(tmp_path, monkeypatch):
-    sizes_bytes, compute = [], ModelBuilder._compute
+    sizes_bytes, store_result = [], ModelBuilder._store_result
 
-    async def record_sizes(builder, request, function, *arguments):
-        result = await compute(builder, request, function, *arguments)
-        if getattr(function, "__name__", "") == "build_model":
-            sizes_bytes.append((builder._reserved_bytes, len(result)))
-        return result
+    async def record_sizes(builder, built):
+        if built[1].plan:
+            sizes_bytes.append((builder._memory_budget._reserved_bytes.total(), len(built[0])))
+        return await store_result(builder, built)
 
-    monkeypatch.setattr(ModelBuilder, "_compute", record_sizes)
+    monkeypatch.setattr(ModelBuilder, "_store_result", record_sizes)
 
     async def scenario(cluster):
         await cluster.insert_rows(await cluster.create_table(), 60_000, lane_count=10**18)
@@ -102,19 +77,21 @@ def test_merger_reserves_memory_for_the_window_that_it_builds(tmp_path, monkeypa
 def test_jobs_of_many_tables_finish_one_at_a_time_on_nodes_without_a_budget(tmp_path, monkeypatch):
     monkeypatch.setattr(training_memory, "_BUDGET_SHARE", 0)
     monkeypatch.setattr(training_memory, "_MAX_EXEMPT_BYTES", 0)
-    running_keys, overlaps, table_ids, train_window = [], [], set(), ModelBuilder._train_window
+    running_keys, overlaps, table_ids, run_job = [], [], set(), ModelBuilder._run_job
 
-    async def record_job(builder, request, *arguments):
+    async def record_job(builder, request):
+        if not isinstance(request.job, BuildWindow):
+            return await run_job(builder, request)
         overlaps.append((key := (builder, request.queue)) in running_keys)
         running_keys.append(key)
         try:
-            merger = await train_window(builder, request, *arguments)
+            result = await run_job(builder, request)
         finally:
             running_keys.remove(key)
         table_ids.add(request.schema.table_id)
-        return merger
+        return result
 
-    monkeypatch.setattr(ModelBuilder, "_train_window", record_job)
+    monkeypatch.setattr(ModelBuilder, "_run_job", record_job)
 
     async def scenario(cluster):
         schemas = [await cluster.create_table(f"events_{index}") for index in range(6)]
@@ -126,27 +103,28 @@ def test_jobs_of_many_tables_finish_one_at_a_time_on_nodes_without_a_budget(tmp_
 
 
 @pytest.mark.parametrize("blocked_step", ["merger", "report"])
-def test_first_level_job_does_not_wait_for_the_memory_of_a_rebuild(tmp_path, monkeypatch, blocked_step):
+def test_window_of_deltas_does_not_wait_for_the_memory_of_a_rebuild(tmp_path, monkeypatch, blocked_step):
     monkeypatch.setattr(training_memory, "_BUDGET_SHARE", 0)
     monkeypatch.setattr(training_memory, "_MAX_EXEMPT_BYTES", 0)
     monkeypatch.setattr(shard_trainer, "count_training_slots", lambda: 16)
-    is_blocked, has_window, build_window = asyncio.Event(), asyncio.Event(), ModelBuilder._build_window
+    is_blocked, has_window, run_job = asyncio.Event(), asyncio.Event(), ModelBuilder._run_job
 
     async def block_rebuild(step, schema):
-        if step == blocked_step and schema.group_columns == ("order_id",):
+        if step == blocked_step and schema and schema.group_columns == ("order_id",):
             is_blocked.set()
             await asyncio.Event().wait()
 
     async def build_unless_blocked(builder, request):
-        await block_rebuild("merger", request.schema)
-        model = await build_window(builder, request)
-        if request.schema.name == "other" and request.queue is TrainingQueue.URGENT:
+        if training_memory.is_rebuild(request):
+            await block_rebuild("merger", request.schema)
+        model = await run_job(builder, request)
+        if request.schema.name == "other" and isinstance(request.job, BuildWindow):
             has_window.set()
         return model
 
     async def train_unless_blocked(trainer, request):
-        current_schema.set(request.sources[0].rows.schema)
-        return await train_piece(trainer, request)
+        current_schema.set(request.is_rebuild and request.sources[0].rows.schema)
+        return await build_report(trainer, request)
 
     async def gather_unless_blocked(coroutines):
         with ExitStack() as stack:
@@ -155,9 +133,9 @@ def test_first_level_job_does_not_wait_for_the_memory_of_a_rebuild(tmp_path, mon
             await block_rebuild("report", current_schema.get())
             return await gather_or_cancel(coroutines)
 
-    current_schema, train_piece = ContextVar("schema"), ShardTrainer.train_piece
-    monkeypatch.setattr(ModelBuilder, "_build_window", build_unless_blocked)
-    monkeypatch.setattr(ShardTrainer, "train_piece", train_unless_blocked)
+    current_schema, build_report = ContextVar("schema"), ShardTrainer.build_report
+    monkeypatch.setattr(ModelBuilder, "_run_job", build_unless_blocked)
+    monkeypatch.setattr(ShardTrainer, "build_report", train_unless_blocked)
     monkeypatch.setattr(shard_trainer, "gather_or_cancel", gather_unless_blocked)
 
     async def scenario(cluster):
@@ -202,7 +180,7 @@ def test_rebuild_reserves_memory_for_the_keys_that_its_rows_may_have(tmp_path, m
     requests, build_model = asyncio.Queue(), ModelBuilder.build_model
 
     async def record_request(builder, request):
-        if request.max_bytes and request.schema.group_columns == ("order_id",):
+        if isinstance(request.job, BuildWindow) and request.schema.group_columns == ("order_id",):
             requests.put_nowait(request)
         return await build_model(builder, request)
 
@@ -214,18 +192,16 @@ def test_rebuild_reserves_memory_for_the_keys_that_its_rows_may_have(tmp_path, m
             await run_sql("ALTER TABLE events ADD COLUMN order_id BIGINT")
             await run_sql("ALTER TABLE events SET (group_columns = 'order_id')")
         request = await asyncio.wait_for(requests.get(), TIMEOUT_S)
-        assert (
-            training_memory.estimate_task_bytes(request, 0) > request.row_count * training_memory.MEMORY_BYTES_PER_KEY
-        )
+        assert training_memory.estimate_task_bytes(request) > request.row_count * training_memory.MEMORY_BYTES_PER_KEY
 
     run_scenario(tmp_path, scenario, node_count=1)
 
 
-def test_rebuild_after_a_deletion_knows_its_keys_from_the_served_models(tmp_path, monkeypatch):
+def test_subtraction_knows_its_keys_from_the_served_models(tmp_path, monkeypatch):
     requests, build_model = asyncio.Queue(), ModelBuilder.build_model
 
     async def record_request(builder, request):
-        if request.max_bytes and request.schema.deletion_count:
+        if isinstance(request.job, SubtractRows):
             requests.put_nowait(request)
         return await build_model(builder, request)
 
@@ -237,6 +213,6 @@ def test_rebuild_after_a_deletion_knows_its_keys_from_the_served_models(tmp_path
             await run_sql("OPTIMIZE TABLE events")
             await run_sql("DELETE FROM events WHERE cost > 5")
         request = await asyncio.wait_for(requests.get(), TIMEOUT_S)
-        assert 1500 < request.key_count < 2500 and not request.has_unknown_keys
+        assert 1500 < request.key_count < 2500
 
     run_scenario(tmp_path, scenario, node_count=1)

@@ -1,4 +1,4 @@
-"""Fetches the parts of a tick's delta: one for each shard, or on many hosts one for each group of shards."""
+"""Fetches the parts of a tick's delta: one for each group of shards on a node, or of many rows one for each shard."""
 
 import asyncio
 import time
@@ -22,15 +22,15 @@ from draftmark.storage.model_transfer import SuspectNodes, get_node_address
 from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 _HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
-_GROUP_HEDGE_AFTER_S = 5.0  # A new merger first opens hundreds of connections.
+_GROUP_HEDGE_AFTER_S = 5.0  # On many hosts, a new merger first opens hundreds of connections.
 _GROUP_PROBE_DELAY_S = 1.0
 _MIN_ROWS_PER_S = 200_000
 _MAX_GROUPED_ROWS_PER_NODE = 200_000  # With more, a part's fixed cost matters less than using every node.
 _RETRY_DELAY_S = 0.2
 
 
-def needs_grouped_deltas(row_count: int, host_count: int, node_count: int) -> bool:
-    return host_count > SETTINGS.max_full_host_count and row_count <= _MAX_GROUPED_ROWS_PER_NODE * node_count
+def needs_grouped_deltas(row_count: int, node_count: int) -> bool:
+    return row_count <= _MAX_GROUPED_ROWS_PER_NODE * node_count
 
 
 class DeltaFetcher:
@@ -59,10 +59,12 @@ class DeltaFetcher:
             if node_id in self._suspects or node_id not in primary_ids:
                 return await fetch_shards(shard_rows)
             call_node = partial(self._call_node, node_id, create_request(shard_rows), deadline_s)
-            hedge_after_s = _GROUP_HEDGE_AFTER_S + work_s / len(grouped_rows)
+            hedge_after_s = (_GROUP_HEDGE_AFTER_S if self._has_many_hosts() else _HEDGE_AFTER_S) + work_s / len(
+                grouped_rows
+            )
             return await run_hedged([call_node, partial(fetch_shards, shard_rows)], hedge_after_s)
 
-        if not needs_grouped_deltas(request.row_count, topology.count_hosts(), len(topology.nodes)):
+        if not needs_grouped_deltas(request.row_count, len(topology.nodes)):
             results = [await fetch_shards(request.list_shard_rows())]
         else:
             groups, grouped_rows, primary_ids = self._update_groups(), defaultdict(list), list_primary_nodes(topology)
@@ -71,13 +73,19 @@ class DeltaFetcher:
             results = await gather_or_cancel(fetch_group(node_id, rows) for node_id, rows in grouped_rows.items())
         return [delta for parts in results for delta in parts if delta]
 
+    def _has_many_hosts(self) -> bool:
+        return self._context.topology.count_hosts() > SETTINGS.max_full_host_count
+
     def _update_groups(self) -> dict[int, str]:
         """The groups ignore failures and failovers, so that their connections and cached plans stay in use."""
         topology = self._context.topology
         members = {key: sorted(epoch.members) for key, epoch in sorted(topology.epochs.items()) if epoch.members}
         if members != self._members:
-            busy_ids = {self._context.node_config.node_id, *select_candidates(topology)}
+            own_id = self._context.node_config.node_id
+            busy_ids = {own_id, *select_candidates(topology)}
             candidates = {key: [each for each in ids if each not in busy_ids] or ids for key, ids in members.items()}
+            if all(own_id in ids for ids in members.values()):  # Different tables have different mergers.
+                candidates = {key: [own_id] for key in members}
             self._members = members
             self._groups = {
                 shard_id: node_id for node_id, shard_ids in cover_shards(candidates).items() for shard_id in shard_ids

@@ -70,19 +70,34 @@ def _verify_row_count(request: BuildModelRequest, synopsis: Synopsis | None) -> 
     return synopsis
 
 
-def _finish_file(
-    request: BuildModelRequest, shared: SharedPlan, limits: FileLimits, seed: int, synopsis: Synopsis | None
-) -> Built:
-    """Verify the row count of `synopsis`, and encode it within `limits`."""
-    job, synopsis = request.job, _verify_row_count(request, synopsis)
+def _describe_file(request: BuildModelRequest, shared: SharedPlan, synopsis: Synopsis) -> BuildResult:
+    job = request.job
     assert not isinstance(job, BuildPlan)
     is_plan_expired = isinstance(job, BuildWindow) and files.has_plan_expired(
         shared, request.table_row_count, synopsis, SETTINGS
     )
     key_sketch, time_limits = sketch_keys(files.list_keys(synopsis)), files.find_time_limits(synopsis)
-    synopsis = reduce_synopsis(synopsis, limits, SETTINGS)
-    content = files.encode_file(synopsis, shared, _is_delta(job), seed, SETTINGS)
-    return content, BuildResult(_NO_FILE, _get_result_plan(job), key_sketch, time_limits, is_plan_expired)
+    return BuildResult(_NO_FILE, _get_result_plan(job), key_sketch, time_limits, is_plan_expired)
+
+
+def _finish_file(
+    request: BuildModelRequest, shared: SharedPlan, limits: FileLimits, seed: int, synopsis: Synopsis | None
+) -> Built:
+    """Verify the row count of `synopsis`, and encode it within `limits`."""
+    assert not isinstance(request.job, BuildPlan)
+    synopsis = reduce_synopsis(_verify_row_count(request, synopsis), limits, SETTINGS)
+    content = files.encode_file(synopsis, shared, _is_delta(request.job), seed, SETTINGS)
+    return content, _describe_file(request, shared, synopsis)
+
+
+def _add_deltas(
+    request: BuildModelRequest, shared: SharedPlan, task: FitTask, limits: FileLimits, reports: list[bytes]
+) -> Built:
+    if len(reports) == 1:  # It is lossless, and has the format of a file.
+        synopsis = _verify_row_count(request, EncodedFile(reports[0], shared).decode_synopsis())
+        return reports[0], _describe_file(request, shared, synopsis)
+    total = add_reports(None, reports, shared, task.report_format, SETTINGS) if reports else None
+    return _finish_file(request, shared, limits, 0, total)
 
 
 class ModelBuilder:
@@ -132,6 +147,11 @@ class ModelBuilder:
         if isinstance(job, SubtractRows) and (built := await self._subtract_rows(request, job, shared, limits)):
             return await self._store_result(built)
         task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits.level))
+        if isinstance(job, BuildDelta):
+            reports = await self._delta_fetcher.fetch_deltas(request, task)
+            return await self._store_result(
+                await self._compute(request, _add_deltas, request, shared, task, limits, reports)
+            )
         add_all = await self._collect_reports(request, shared, task)
         finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
         return await self._store_result(await self._compute(request, lambda: finish(add_all())))
@@ -166,10 +186,7 @@ class ModelBuilder:
                 if sum(map(len, pending)) > _MAX_PENDING_REPORT_BYTES:
                     await self._compute(request, add_pending)
 
-        if isinstance(request.job, BuildDelta):
-            pending += await self._delta_fetcher.fetch_deltas(request, task)
-        else:
-            await self._create_collector(request).collect_reports(task, accept_report)
+        await self._create_collector(request).collect_reports(task, accept_report)
         return take_total
 
     def _create_collector(self, request: BuildModelRequest) -> ReportCollector:

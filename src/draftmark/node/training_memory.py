@@ -22,9 +22,9 @@ _MAX_EXEMPT_BYTES = 64 << 20  # A task of this size never waits.
 
 
 def is_rebuild(request: BuildModelRequest) -> bool:
-    """Return whether the job's rows may have no file. It can take minutes, so windows of deltas do not wait."""
+    """Return whether the job's rows may have no file. It can take minutes, so jobs for new rows do not wait for it."""
     job = request.job
-    return (isinstance(job, BuildWindow) and not job.deltas) or isinstance(job, BuildPlan)
+    return (isinstance(job, BuildWindow) and not job.deltas) or (isinstance(job, BuildPlan) and job.is_settled)
 
 
 def estimate_task_bytes(request: BuildModelRequest, reporter_count: int = 1) -> int:

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from draftmark.model.fitting import policy
@@ -20,11 +21,14 @@ from draftmark.table_sizes import measure_decoded_table
 
 _COUNTS_FORMAT = ReportFormat(is_delta=True, host_count=1)  # Under the initial plan.
 _MAX_PILOT_BYTES = 128 << 20
+# The strata are counted in a uniform sample of this many rows, or of this share if that is more.
+_MIN_COUNTED_ROW_COUNT, _MIN_COUNTED_SHARE = 4_000_000, 1 / 16
 _WRITE_OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False, unify_dictionaries=True)
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
 class _PilotReport(msgspec.Struct, frozen=True, array_like=True):
+    read_row_count: int
     rows: bytes  # An Arrow stream.
     counts: bytes  # A report in _COUNTS_FORMAT.
 
@@ -46,18 +50,25 @@ def draw_pilot_report(
     schema: TableSchema, row_count: int, chunks: Iterable[pa.Table], seed: int, settings: FittingSettings
 ) -> bytes:
     """Return the report on some of `row_count` rows. Long rows get a lower rate, which bounds its bytes."""
-    rate, parts = choose_pilot_rate(schema, row_count, settings), [schema.to_arrow().empty_table()]
+    pilot_rate, parts = choose_pilot_rate(schema, row_count, settings), [schema.to_arrow().empty_table()]
+    counted_rate = min(max(_MIN_COUNTED_ROW_COUNT / max(row_count, 1), _MIN_COUNTED_SHARE, pilot_rate), 1)
+    random, read_row_count = np.random.default_rng(seed), 0
 
     def draw_parts() -> Iterator[pa.Table]:
-        for index, chunk in enumerate(chunks):
+        nonlocal read_row_count
+        for chunk in chunks:
+            read_row_count += len(chunk)
+            if counted_rate < 1:
+                chunk = chunk.take(np.flatnonzero(random.random(len(chunk)) < counted_rate))
             total_bytes = measure_decoded_table(chunk) * row_count / max(len(chunk), 1)
-            parts.append(draw_pilot(schema, [chunk], min(rate, _MAX_PILOT_BYTES / max(total_bytes, 1)), seed ^ index))
+            rate = min(pilot_rate, _MAX_PILOT_BYTES / max(total_bytes, 1)) / counted_rate
+            parts.append(draw_pilot(schema, [chunk], rate, int(random.integers(2**63))))
             yield chunk
 
     counts = fit_report(schema, create_initial_plan(schema, settings), _COUNTS_FORMAT, draw_parts(), seed, settings)
     with pa.ipc.new_stream(sink := pa.BufferOutputStream(), parts[0].schema, options=_WRITE_OPTIONS) as writer:
         writer.write(pa.concat_tables(parts).combine_chunks())
-    return msgspec.msgpack.encode(_PilotReport(sink.getvalue().to_pybytes(), counts))
+    return msgspec.msgpack.encode(_PilotReport(read_row_count, sink.getvalue().to_pybytes(), counts))
 
 
 class Pilot:
@@ -65,11 +76,13 @@ class Pilot:
 
     def __init__(self, schema: TableSchema, settings: FittingSettings) -> None:
         self._initial, self._settings = create_initial_plan(schema, settings), settings
+        self.read_row_count = 0  # From which `rows` and the rows of `counts` were drawn.
         self.rows = schema.to_arrow().empty_table()
         self.counts = fit_synopsis(schema, self._initial.plan, [])
 
     def add_report(self, content: bytes) -> None:
         report = msgspec.msgpack.decode(content, type=_PilotReport)
+        self.read_row_count += report.read_row_count
         self.rows = pa.concat_tables([self.rows, pa.ipc.open_stream(report.rows, options=_READ_OPTIONS).read_all()])
         self.counts = add_reports(self.counts, [report.counts], self._initial, _COUNTS_FORMAT, self._settings)
 
@@ -77,17 +90,20 @@ class Pilot:
 def create_plan_file(pilot: Pilot, scope: PlanScope, previous: Plan | None, settings: FittingSettings) -> PlanFile:
     """The plan keeps the structure of `previous` if that still fits. It never sees the draw of a file's sample."""
     rows, counts, schema = pilot.rows.combine_chunks(), pilot.counts, pilot.counts.schema
-    table_row_count, is_streaming = max(scope.table_row_count, counts.row_count, 1), not scope.settled_window_count
+    table_row_count, is_streaming = max(scope.table_row_count, pilot.read_row_count, 1), not scope.settled_window_count
     counting_plan = create_counting_plan(schema, rows, settings, is_streaming, previous)
     window_row_count = policy.choose_window_row_count(table_row_count, scope.reporter_count, settings)
 
     def create_shared_plan() -> SharedPlan:
         if not is_streaming:
-            budget = _choose_settled_budget(schema, counts.row_count, scope, settings)
+            budget = _choose_settled_budget(schema, pilot.read_row_count, scope, settings)
             return policy.create_shared_plan(counting_plan, rows, counts, budget, table_row_count, settings)
         sizes = table_row_count, window_row_count, scope.host_count, scope.reporter_count
         budget = policy.choose_streaming_budget(schema, *sizes, settings)
-        budget = budget._replace(duration=budget.duration * table_row_count / max(counts.row_count, 1))
+        budget = budget._replace(
+            duration=budget.duration * table_row_count / max(pilot.read_row_count, 1),
+            min_known_row_count=budget.min_known_row_count * counts.row_count / table_row_count,
+        )
         shared = policy.create_shared_plan(counting_plan, rows, counts, budget, 2 * table_row_count, settings)
         if len(rows):
             return shared._replace(planned_row_count=table_row_count)
