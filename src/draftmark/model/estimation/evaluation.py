@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError
 from draftmark.model.estimation import answers
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking
+from draftmark.model.estimation.attained_extremes import narrow_extremes
 from draftmark.model.estimation.axes import convert_from_ordinals, list_occupied_bins
 from draftmark.model.estimation.cell_state import HIGH, LOW, ROWS, SUM, VALUES
 from draftmark.model.estimation.conditions import compile_conditions, merge_ranges
@@ -173,7 +174,8 @@ class Evaluation:
                         else:
                             rows = rows or collect_values(grouping, conditions, operand, effort)
                             extremes = find_value_limits(grouping, operand, result.cells["extremes"])
-                            values = bound_distribution(measure, rows, extremes, result, self.quantile).take(listed, 1)
+                            values = bound_distribution(measure, rows, extremes, result, self.quantile)
+                            values = narrow_extremes(grouping, conditions, measure, values).take(listed, 1)
                         flags = is_integer_operand(self.view, operand), is_never_null
                         intervals[measure] = answers.build_value(result, listed, values, measure.function, *flags)
                     if aggregation.needs_limits and measure.function != "stddev":
