@@ -22,6 +22,7 @@ class Column(msgspec.Struct, frozen=True):
     scale: int = 0
     renamed_to: str | None = None
     is_dropped: bool = False
+    expression: str | None = None  # Of a generated column: SQL with the public names of its inputs.
 
     @property
     def public_name(self) -> str:
@@ -88,6 +89,8 @@ class TableSchema(msgspec.Struct, frozen=True):
     # Whether a version after 0.4.0 created the table: each piece then has its key, and each file its partition values.
     has_complete_keys: bool = False
     owner_id: str = ""  # See gateway.users.derive_owner_id. Empty if a version up to 0.4.0 created the table.
+    # The generated columns that some models lack. Those models read them as NULL, so plans use their expressions.
+    unmodeled_columns: tuple[str, ...] = ()
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""
@@ -131,6 +134,10 @@ class TableSchema(msgspec.Struct, frozen=True):
         if self.fixed_placement_column is None:
             return next(iter(self.group_columns), None)
         return self.fixed_placement_column or None
+
+    @property
+    def generated_columns(self) -> tuple[str, ...]:
+        return tuple([column.name for column in self.columns if column.expression])
 
     def replace_group_columns(self, names: tuple[str, ...]) -> "TableSchema":
         if names == self.group_columns:

@@ -118,7 +118,7 @@ def test_values_round_trip(connection, placeholder, is_binary):
     ("sql", "error_type", "message"),
     [
         ("SELECT * FROM pg_locks", errors.UndefinedTable, "pg_locks"),
-        ("SELECT * FROM pg_catalog.pg_proc", errors.UndefinedTable, "pg_proc"),
+        ("SELECT * FROM pg_catalog.pg_operator", errors.UndefinedTable, "pg_operator"),
         ("SELECT * FROM information_schema.character_sets", errors.UndefinedTable, "character_sets"),
         ("SELECT 'absent'::regclass", errors.DataException, "absent"),
         ("SELECT pg_sleep(1)", errors.FeatureNotSupported, "pg_sleep"),

@@ -58,6 +58,7 @@ from draftmark.gateway.users import (
     USERS_SCHEMA,
     can_see_table,
     describe_users,
+    require_owner,
     require_privilege,
     require_role,
 )
@@ -74,8 +75,10 @@ from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import Problem, describe_training
 from draftmark.schema import TableSchema
 from draftmark.sql.binding.parameters import Parameters
+from draftmark.sql.generated_columns import build_check_query, check_inserted_rows
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.parsing.statements import (
+    AddColumn,
     CatalogStatement,
     CreateTableAs,
     DeleteRows,
@@ -87,6 +90,7 @@ from draftmark.sql.parsing.statements import (
     Show,
     TruncateTable,
 )
+from draftmark.sql.parsing.table_definitions import alter_table
 from draftmark.sql.planning.assignments import bind_insert, describe_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
 from draftmark.sql.planning.stages import is_export
@@ -241,6 +245,8 @@ class GatewayService:
                 backlog_entry.release()
                 if isinstance(statement, Insert | CreateTableAs):
                     return await self._write_rows(statement, request, user, backlog_entry)
+                if isinstance(statement, AddColumn) and statement.column.expression:
+                    await self._check_added_column(statement, request, user, backlog_entry)
                 return await self._execute_command(statement, request, user)
             outcome: QueryResult | str = "canceled"
             try:
@@ -372,9 +378,12 @@ class GatewayService:
             is_truncating = self._view_cache.latest_view.get_deletions(schema).count < truncated.deletion_count
             wait_for_truncation = partial(self._wait_for_truncation, truncated) if is_truncating else None
             self._view_cache.latest_view.check_backlog(schema)
+            rows = schema.convert_public_rows(rows)
+            if current.generated_columns and not is_retry_only:
+                await asyncio.to_thread(check_inserted_rows, current, rows)
             await self._context.copies.wait_for_copies(self._catalog.tables_revision)
             first_tick, last_tick = await self._writer.write_batch(
-                schema, schema.convert_public_rows(rows), idempotency_key, is_retry_only, wait_for_truncation
+                schema, rows, idempotency_key, is_retry_only, wait_for_truncation
             )
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)
@@ -486,6 +495,28 @@ class GatewayService:
             await self._catalog.refresh(timeout_s)
         return resolve_select(self._catalog.relations, select, user)
 
+    def _mark_unmodeled_columns(self, schemas: list[TableSchema], request: QueryRequest) -> list[TableSchema]:
+        """A plan for the models uses the expressions of the generated columns that are still being fitted."""
+        view = self._view_cache.latest_view
+        return [
+            replace(each, unmodeled_columns=view.get_model_schema(each).unmodeled_columns)
+            if each.generated_columns and request.mode != "exact"
+            else each
+            for each in schemas
+        ]
+
+    async def _check_added_column(
+        self, statement: AddColumn, request: QueryRequest, user: User, backlog_entry: BacklogEntry
+    ) -> None:
+        """Raise the error of an existing row for which a new generated column is undefined."""
+        user = await self._authorize_user(user, describe_command(statement)[1], _CATALOG_TIMEOUT_S)
+        await self._catalog.refresh(_CATALOG_TIMEOUT_S)
+        if (schema := self._catalog.tables.get(statement.table_name)) and alter_table(schema, statement) != schema:
+            require_owner(user, schema)
+            select = parse_statement(sql := build_check_query(schema.name, statement.column))
+            assert isinstance(select, Select)
+            await self._run_exact_query(select, replace(request, sql=sql, as_of=None), user, backlog_entry)
+
     async def _choose_main_table(
         self,
         resolved: ResolvedSelect,
@@ -495,15 +526,19 @@ class GatewayService:
     ) -> ResultT:
         """Call `run` with the query's tables, the largest first. If it refuses, try each other table as the first."""
         select, schemas, _ = resolved
+
+        def plan_query(tables: list[TableSchema]) -> Awaitable[SelectPlan]:
+            return _plan_select(select, request, now, self._mark_unmodeled_columns(tables, request))
+
         if len(schemas) <= 1:
-            return await run(schemas, await _plan_select(select, request, now, schemas))
+            return await run(schemas, await plan_query(schemas))
         schemas.sort(key=self._view_cache.latest_view.count_rows, reverse=True)
         refusals: list[DraftmarkError] = []
         row_refusal = None  # The first that the rows caused, such as a duplicate key.
         for index in range(len(schemas)):
             rotated, plan = schemas[index:] + schemas[:index], None
             try:
-                plan = await _plan_select(select, request, now, rotated)
+                plan = await plan_query(rotated)
                 return await run(rotated, plan)
             except DraftmarkError as error:
                 if row_refusal and error.code is ErrorCode.TIMEOUT:  # A retry would only repeat both.
@@ -534,7 +569,9 @@ class GatewayService:
             await self._catalog.get_table(statement.table_name, timeout_s)
             select, schemas, _ = await self._resolve_select(statement.count_query, user, timeout_s)
             schemas.sort(key=lambda schema: schema.name != statement.table_name)
-            plan = await _plan_select(select, replace(request, mode="exact"), request.now or datetime.now(UTC), schemas)
+            # The shards apply a tombstone to stored values, so its predicate has no generated column.
+            inlined = [replace(schema, unmodeled_columns=schema.generated_columns) for schema in schemas]
+            plan = await _plan_select(select, replace(request, mode="exact"), request.now or datetime.now(UTC), inlined)
             return await self._deleter.delete_rows(schemas, plan, request, deadline)
         rows = pa.table({})
         if isinstance(statement, Show):

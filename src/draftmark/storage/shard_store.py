@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain
 from pathlib import Path
 
@@ -42,6 +43,7 @@ from draftmark.storage.commands import (
 )
 from draftmark.storage.data_files import DamagedFileError, create_file_name
 from draftmark.storage.files import delete_file, run_disk_io
+from draftmark.storage.generated_values import read_generated_rows, reads_generated_columns
 from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
@@ -351,10 +353,13 @@ class ShardStore:
         is_packed: bool,
     ) -> Iterator[RowChunk | pa.Table]:
         """Like `read_rows`, but with `is_packed`, the rows of segments may come undecoded."""
+        column_names = [column.name for column in schema.columns] if columns is None else list(columns)
+        if reads_generated_columns(schema, column_names, predicate):
+            read_stored_rows = partial(self.read_rows, schema, after_tick, through_tick, add_read_rows=add_read_rows)
+            return read_generated_rows(schema, column_names, predicate, read_stored_rows)
         self._check_readable(schema, after_tick, through_tick)
         segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
         tombstones = self._select_tombstones(schema)
-        column_names = [column.name for column in schema.columns] if columns is None else list(columns)
         schema = widen_schema(schema, tombstones)
 
         def generate_chunks() -> Iterator[RowChunk | pa.Table]:

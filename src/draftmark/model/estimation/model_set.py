@@ -21,6 +21,7 @@ from draftmark.model.estimation.top_groups import estimate_frequent_values, esti
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
+from draftmark.sql.expressions import build_needs_exact_error
 
 DEFAULT_EFFORT = Effort()
 
@@ -39,6 +40,11 @@ class ModelSet:
         self._is_complete = not any(model.level for model in self.models)
         self.diagnostics: dict[str, float] = {}
 
+    def _check_generated_columns(self, aggregation: Aggregation) -> None:
+        for name in self.schema.unmodeled_columns:
+            if name in collect_all_columns(aggregation):
+                raise build_needs_exact_error(f'the models of the generated column "{name}" are still being built')
+
     def _scan_samples(self, aggregation: Aggregation) -> GroupEstimates:
         names = collect_all_columns(aggregation)
         chunks = [
@@ -53,6 +59,7 @@ class ModelSet:
         self, aggregation: Aggregation, confidence: float, widening: float = 1.0, effort: Effort = DEFAULT_EFFORT
     ) -> GroupEstimates:
         """Return each measure's interval at `confidence`, with the normal quantile multiplied by `widening`."""
+        self._check_generated_columns(aggregation)
         if self._is_complete and self._view.row_count <= _MAX_SCANNED_ROW_COUNT:
             return self._scan_samples(aggregation)
         view, top = self._view, aggregation.top_groups

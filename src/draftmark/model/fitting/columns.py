@@ -23,8 +23,9 @@ def get_dtype(column: Column) -> type:
 
 
 def read_arrays(schema: TableSchema, rows: pa.Table) -> dict[str, pa.Array]:
-    """Return contiguous columns of the storage types."""
+    """Return contiguous columns of the storage types. The models of `schema` have only NULL in an unmodeled one."""
     arrays = {column.name: combine_column(rows[column.name]) for column in schema.columns}
+    arrays |= {name: pa.nulls(len(rows), arrays[name].type) for name in schema.unmodeled_columns}
     types = {column.name: ARROW_TYPES[column.storage_type] for column in schema.columns}
     return {name: array if array.type == types[name] else array.cast(types[name]) for name, array in arrays.items()}
 

@@ -57,7 +57,7 @@ def plan_sketches(
     arrays = read_arrays(schema, pilot)
     if not (names := _rank_columns(schema, arrays, is_settled=not budget.window_row_count)):
         return ()
-    raw_bytes = schema.raw_row_bytes * (budget.window_row_count or counts.row_count)
+    raw_bytes = schema.raw_row_bytes * (budget.window_row_count or counts.row_count / budget.window_count)
     file_cell_count = settings.file_share * raw_bytes / MAX_SKETCH_BYTES
     cell_count, keyed_cell_count = _FILE_SHARE * file_cell_count, _KEYED_FILE_SHARE * file_cell_count * is_full
     identifiers = [

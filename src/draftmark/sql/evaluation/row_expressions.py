@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from decimal import Decimal
 from typing import Any
 
@@ -117,13 +118,16 @@ def _load_inputs(
     return decode_expression(expression, names), frame, codes
 
 
-def evaluate_rows(expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None = None) -> pa.Array:
+def evaluate_rows(
+    expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None = None, raises_errors: bool = True
+) -> pa.Array:
     """Return the value of each row, or of each row in the mask `is_active`. `rows` has the columns' storage types.
 
     A number is float64 or int64, or decimal128 if an integer needs it. A time is int64 microseconds, and a text is
-    dictionary-encoded.
+    dictionary-encoded. Without `raises_errors`, an undefined value such as 1 / 0 is NULL.
     """
     decoded, frame, codes = _load_inputs(expression, rows, is_active)
+    frame = frame if raises_errors else replace(frame, is_certain=np.zeros(frame.row_count, np.bool_))
     with ByteScope():
         values = evaluate_expression(decoded, frame).estimate
     values = values.dictionary_encode() if pa.types.is_string(values.type) else values

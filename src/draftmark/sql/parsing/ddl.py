@@ -12,7 +12,7 @@ from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
 from draftmark.sql.parsing import statements
 from draftmark.sql.parsing.table_definitions import append_column, apply_create_options
-from draftmark.sql.parsing.tokens import QUOTED_TYPES, STRING_TYPES, check_limit, fold_identifier
+from draftmark.sql.parsing.tokens import QUOTED_TYPES, STRING_TYPES, check_limit, check_schema_name, fold_identifier
 
 _TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
 _ALTERABLE_OPTIONS = ("group_columns", "retention")
@@ -89,11 +89,6 @@ class TokenReader:
         if len(names) > 1:
             check_schema_name(names[-2])
         return names[-1]
-
-
-def check_schema_name(name: str) -> None:
-    if name != "public":
-        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'schema "{name}" does not exist; every table is in "public"')
 
 
 def _read_type_modifiers(reader: TokenReader) -> list[int]:
@@ -195,7 +190,8 @@ def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
     if reader.accept_words("drop"):
         reader.accept_words("column")
         if_exists = reader.accept_words("if", "exists")
-        return statements.DropColumn(table_name, reader.read_name("a column name"), if_exists)
+        column_name = reader.read_name("a column name")
+        return statements.DropColumn(table_name, column_name, if_exists, _read_drop_behavior(reader))
     if reader.accept_words("rename", "to"):
         return statements.RenameTable(table_name, reader.read_name("a table name"))
     if reader.accept_words("rename"):

@@ -15,7 +15,6 @@ from draftmark.sql.expressions import (
     build_invalid_error,
     build_unsupported_error,
 )
-from draftmark.sql.parsing.ddl import check_schema_name
 from draftmark.sql.parsing.syntax import (
     AggregateCall,
     Literal,
@@ -29,7 +28,7 @@ from draftmark.sql.parsing.syntax import (
     WindowFrame,
 )
 from draftmark.sql.parsing.token_rewrites import FUNCTION_MARKER, INTERVAL_MARKER, apply_interval_unit
-from draftmark.sql.parsing.tokens import DIALECT, check_limit, fold_identifier
+from draftmark.sql.parsing.tokens import DIALECT, check_limit, check_schema_name, fold_identifier
 from draftmark.sql.planning.measures import AGGREGATE_NAMES
 
 QUERY_CONVERTER_KEY = "convert_query"  # In the metadata of a sqlglot query: the function that converts its subqueries.

@@ -10,7 +10,6 @@ from sqlglot import exp
 from draftmark.column_types import TYPE_DESCRIPTIONS
 from draftmark.sql.binding.functions import FUNCTION_NAMES
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
-from draftmark.sql.parsing.ddl import check_schema_name
 from draftmark.sql.parsing.expression_syntax import (
     QUERY_CONVERTER_KEY,
     build_node_error,
@@ -33,7 +32,7 @@ from draftmark.sql.parsing.syntax import (
     SubqueryNode,
     WindowCall,
 )
-from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.parsing.tokens import check_limit, check_schema_name
 
 MAX_GROUPING_SET_COUNT = 32
 MAX_QUERY_COUNT = 32

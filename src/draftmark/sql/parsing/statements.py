@@ -86,6 +86,7 @@ class DropColumn(msgspec.Struct, frozen=True):
     table_name: str
     column_name: str
     if_exists: bool = False
+    is_cascading: bool = False  # Whether the generated columns that read it are dropped too.
 
 
 class RenameColumn(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.binding.literals import parse_duration
 from draftmark.sql.expressions import build_invalid_error
+from draftmark.sql.generated_columns import bind_generated_columns, rename_input
 from draftmark.sql.parsing.statements import (
     AddColumn,
     AlterTable,
@@ -44,6 +45,14 @@ def apply_create_options(schema: TableSchema, options: Mapping[str, str]) -> Tab
         raise build_invalid_error(f"placement must be 'key' or 'arrival', not '{placement}'")
     if placement == "key" and not group_columns:
         raise build_invalid_error("placement = 'key' needs group_columns")
+    generated = bind_generated_columns(schema)
+    if time_column in generated:
+        raise build_invalid_error("the time_column cannot be a generated column")
+    if group_columns and group_columns[0] in generated:
+        if placement == "key":
+            hint = "list another column first in group_columns, or set placement = 'arrival'"
+            raise build_invalid_error(f"the placement key cannot be a generated column; {hint}")
+        schema = replace(schema, fixed_placement_column="")
     retention_us = _parse_retention(options.get("retention"))
     return replace(
         schema, time_column=time_column, group_columns=group_columns, placement=placement, retention_us=retention_us
@@ -54,14 +63,20 @@ def alter_table(schema: TableSchema, statement: AlterTable) -> TableSchema:
     match statement:
         case AddColumn(column=column):
             if not (statement.if_not_exists and _has_column(schema, column.name)):
-                schema = append_column(schema, column)
+                bind_generated_columns(schema := append_column(schema, column))
         case DropColumn(column_name=name):
             if not statement.if_exists or _has_column(schema, name):
-                schema = _drop_column(schema, _get_public_column(schema, name))
+                column = _get_public_column(schema, name)
+                schema = _drop_column(_drop_dependent_columns(schema, column, statement.is_cascading), column)
         case RenameColumn(column_name=name, new_name=new_name):
             column = _get_public_column(schema, name)
             _check_unused_name(schema, new_name)
             schema = _update_column(schema, replace(column, renamed_to=new_name))
+            for each in schema.columns:
+                if each.expression:
+                    schema = _update_column(
+                        schema, replace(each, expression=rename_input(each.expression, name, new_name))
+                    )
         case RenameTable():
             schema = replace(schema, name=statement.new_name)
         case SetTableOptions(options=options):
@@ -93,6 +108,17 @@ def _update_column(schema: TableSchema, column: Column) -> TableSchema:
     return replace(schema, columns=tuple(column if each.name == column.name else each for each in schema.columns))
 
 
+def _drop_dependent_columns(schema: TableSchema, column: Column, is_cascading: bool) -> TableSchema:
+    for dependent in (
+        each.column for each in bind_generated_columns(schema).values() if column.name in each.input_names
+    ):
+        if not is_cascading:
+            cause = f'the generated column "{dependent.public_name}" reads it; use CASCADE to drop both'
+            raise build_invalid_error(f'cannot drop column "{column.public_name}", because {cause}')
+        schema = _drop_column(schema, dependent)
+    return schema
+
+
 def _drop_column(schema: TableSchema, column: Column) -> TableSchema:
     for role, is_required in (
         ("time_column", column.name == schema.time_column),
@@ -102,7 +128,7 @@ def _drop_column(schema: TableSchema, column: Column) -> TableSchema:
         if is_required:
             raise build_invalid_error(f'cannot drop "{column.public_name}": it is the {role} of table "{schema.name}"')
     schema = schema.replace_group_columns(tuple(name for name in schema.group_columns if name != column.name))
-    return _update_column(schema, replace(column, is_dropped=True))
+    return _update_column(schema, replace(column, is_dropped=True, expression=None))
 
 
 def _resolve_option_column(schema: TableSchema, option: str, text: str, storage_types: tuple[StorageType, ...]) -> str:

@@ -62,6 +62,11 @@ def fold_identifier(text: str, is_quoted: bool) -> str:
     return text.lower() if text.isascii() else text.translate(_ASCII_LOWERCASE)
 
 
+def check_schema_name(name: str) -> None:
+    if name != "public":
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'schema "{name}" does not exist; every table is in "public"')
+
+
 def check_limit(description: str, value: int, limit: int) -> None:
     if value > limit:
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"{description} is {value:,}, over the limit of {limit:,}")

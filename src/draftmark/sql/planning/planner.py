@@ -6,14 +6,14 @@ from functools import lru_cache, partial
 
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binding.binder import Binder, ScopeColumn
 from draftmark.sql.binding.functions import Clock
 from draftmark.sql.binding.operators import build_and, unify_types
 from draftmark.sql.binding.select_clauses import BoundSelect, bind_select
+from draftmark.sql.binding.table_scope import build_table_scope, get_stored_values
 from draftmark.sql.evaluation.frame_types import get_result_type
 from draftmark.sql.expressions import (
     TRUE,
@@ -22,7 +22,6 @@ from draftmark.sql.expressions import (
     Expression,
     SqlType,
     SubqueryOutput,
-    TableColumn,
     build_invalid_error,
     create_call,
     find_calls,
@@ -32,6 +31,7 @@ from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, InsertTarget, Q
 from draftmark.sql.parsing.syntax import Join, Literal, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.assignments import assign_outputs
+from draftmark.sql.planning.column_substitution import substitute_columns, substitute_condition
 from draftmark.sql.planning.distinct_subqueries import inline_distinct_subquery
 from draftmark.sql.planning.generated_rows import build_series_stage, build_values_stage, create_common_slot
 from draftmark.sql.planning.merged_keys import build_merged_stage, is_merged_key
@@ -61,27 +61,6 @@ __all__ = ["SelectPlan", "plan_select"]
 
 _MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
 _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
-
-
-def _get_stored_values(column: Column) -> TableColumn:
-    return TableColumn(column.name, SqlType(column.storage_type.value))
-
-
-def _decode_column(column: Column) -> Expression:
-    if column.type is ColumnType.BOOLEAN:
-        return create_call("decode_boolean", (_get_stored_values(column),), SqlType.BOOLEAN)
-    if column.type is ColumnType.NUMERIC:
-        return create_call("unscale", (_get_stored_values(column),), SqlType.NUMERIC, column.scale)
-    return TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else SqlType(column.type.value))
-
-
-@lru_cache(256)
-def _build_table_scope(schema: TableSchema | None, alias: str) -> tuple[ScopeColumn, ...]:
-    return tuple(
-        ScopeColumn(alias, column.public_name, _decode_column(column))
-        for column in (schema.columns if schema else ())
-        if not column.is_dropped
-    )
 
 
 def _is_untyped_output(query: Query, select: BoundSelect, index: int) -> bool:
@@ -166,9 +145,10 @@ class _Planner:
         source = relation.source
         if not isinstance(source, TableSchema):
             return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
+        select = substitute_columns(select, source, self._is_exact)
         rows = TableRows(select.where, None if source is self._schemas[0] else source.name, bool(relation.subqueries))
         if select.group_by is None:
-            return build_preview_stage(select, rows, _get_stored_values(source.columns[0]), max_row_count)
+            return build_preview_stage(select, rows, get_stored_values(source.columns[0]), max_row_count)
         if any(map(is_merged_key, select.group_by)):
             return build_merged_stage(select, lambda inner: self._build_operator(inner, relation, True, 0))
         stage = build_aggregate_stage(select, rows, is_subquery, self._is_exact)
@@ -224,7 +204,7 @@ class _Planner:
     def _plan_relation(self, source: Source) -> Relation:
         if not source.queries:
             schema = next((item for item in self._schemas[1:] if item.name == source.table_name), self._schemas[0])
-            return Relation(_build_table_scope(schema, source.alias), schema)
+            return Relation(build_table_scope(schema, source.alias), schema)
         selects, relations = zip(*map(self.bind_query, source.queries), strict=True)
         select, relation = selects[0], relations[0]
         is_plain = select.group_by is None and select.limit is None and not select.offset and not select.has_windows
@@ -295,8 +275,9 @@ def plan_select(
     if template and schema and query.source and len(query.table_names) <= 1:
         plan = _plan_template(template, schema, clock.time_zone, is_exact)
         if plan is not None:
-            binder = Binder(_build_table_scope(schema, query.source.alias), clock)
-            return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
+            binder = Binder(build_table_scope(schema, query.source.alias), clock)
+            condition = binder.bind_condition(query.where, "WHERE")
+            return plan.replace_condition(substitute_condition(condition, schema, is_exact))
     return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact, statement.target)
 
 

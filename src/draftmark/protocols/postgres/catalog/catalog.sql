@@ -9,7 +9,6 @@ CREATE VIEW user_views AS SELECT * FROM user_relations WHERE definition IS NOT N
 CREATE VIEW user_columns AS
 SELECT r.oid AS relation_oid, r.name AS relation_name, unnest(r.columns, max_depth := 2) FROM user_relations r;
 
-CREATE TABLE pg_attrdef (oid BIGINT, adrelid BIGINT, adnum SMALLINT, adbin TEXT);
 CREATE TABLE pg_auth_members (roleid BIGINT, member BIGINT, grantor BIGINT, admin_option BOOLEAN);
 CREATE TABLE pg_constraint (
   oid BIGINT, conname TEXT, connamespace BIGINT, contype TEXT, condeferrable BOOLEAN, condeferred BOOLEAN,
@@ -41,6 +40,7 @@ CREATE TABLE pg_partitioned_table (partrelid BIGINT, partstrat TEXT, partnatts S
 CREATE TABLE pg_policy (
   oid BIGINT, polname TEXT, polrelid BIGINT, polcmd TEXT, polpermissive BOOLEAN, polroles BIGINT[], polqual TEXT,
   polwithcheck TEXT);
+CREATE TABLE pg_proc (oid BIGINT, proname TEXT, pronamespace BIGINT, proowner BIGINT, prokind TEXT, prorettype BIGINT);
 CREATE TABLE pg_publication (oid BIGINT, pubname TEXT, pubowner BIGINT, puballtables BOOLEAN);
 CREATE TABLE pg_publication_namespace (oid BIGINT, pnpubid BIGINT, pnnspid BIGINT);
 CREATE TABLE pg_publication_rel (oid BIGINT, prpubid BIGINT, prrelid BIGINT, prqual TEXT, prattrs SMALLINT[]);
@@ -85,11 +85,15 @@ SELECT oid, name AS relname, 2200::BIGINT AS relnamespace, 0::BIGINT AS reltype,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
   NULL::TEXT[] AS relacl, NULL::TEXT[] AS reloptions, NULL::TEXT AS relpartbound, 1259::BIGINT AS tableoid
 FROM user_relations;
+CREATE VIEW pg_attrdef AS
+SELECT relation_oid * 4096 + number AS oid, relation_oid AS adrelid, number AS adnum, expression AS adbin
+FROM user_columns WHERE expression IS NOT NULL;
 CREATE VIEW pg_attribute AS
 SELECT relation_oid AS attrelid, name AS attname, type AS atttypid, -1 AS attstattarget,
   lookup_oid(getvariable('types'), type).size AS attlen, number AS attnum, 0 AS attndims, modifier AS atttypmod,
-  if(type = 25, 'x', 'p') AS attstorage, '' AS attcompression, not_null AS attnotnull, false AS atthasdef,
-  false AS atthasmissing, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
+  if(type = 25, 'x', 'p') AS attstorage, '' AS attcompression, not_null AS attnotnull,
+  expression IS NOT NULL AS atthasdef, false AS atthasmissing, '' AS attidentity,
+  if(expression IS NULL, '', 's') AS attgenerated, false AS attisdropped, true AS attislocal,
   0 AS attinhcount, if(type = 25, 100, 0)::BIGINT AS attcollation, NULL::TEXT[] AS attacl,
   NULL::TEXT[] AS attoptions, NULL::TEXT[] AS attfdwoptions
 FROM user_columns;
@@ -220,7 +224,7 @@ CREATE MACRO pg__has_column_privilege(a, b, p) AS pg__has_table_privilege(a, p),
 CREATE MACRO pg__obj_description(a, b := NULL) AS NULL::TEXT;
 CREATE MACRO pg__shobj_description(a, b) AS NULL::TEXT;
 CREATE MACRO pg__col_description(a, b) AS NULL::TEXT;
-CREATE MACRO pg__pg_get_expr(a, b, c := NULL) AS NULL::TEXT;
+CREATE MACRO pg__pg_get_expr(a, b, c := NULL) AS a::TEXT;
 CREATE MACRO pg__pg_get_constraintdef(a, b := NULL) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_indexdef(a, b := NULL, c := NULL) AS NULL::TEXT;
 CREATE MACRO pg__pg_get_partkeydef(a) AS NULL::TEXT;
@@ -255,7 +259,7 @@ SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, relati
   NULL::TEXT AS collation_name, NULL::TEXT AS domain_name,
   pg__current_database() AS udt_catalog, 'pg_catalog' AS udt_schema,
   lookup_oid(getvariable('types'), type).name AS udt_name, 'NO' AS is_identity, NULL::TEXT AS identity_generation,
-  'NEVER' AS is_generated, NULL::TEXT AS generation_expression, 'NO' AS is_updatable
+  if(expression IS NULL, 'NEVER', 'ALWAYS') AS is_generated, expression AS generation_expression, 'NO' AS is_updatable
 FROM user_columns;
 CREATE VIEW "information_schema.views" AS
 SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,

@@ -31,7 +31,7 @@ _VARIABLE_TYPES = {
     "relations": '[{"oid": "BIGINT", "name": "TEXT", "is_readable": "BOOLEAN", '
     '"definition": "TEXT", "input_oids": ["BIGINT"], '
     '"columns": [{"name": "TEXT", "number": "SMALLINT", "type": "BIGINT", "modifier": "INTEGER", '
-    '"not_null": "BOOLEAN"}]}]',
+    '"not_null": "BOOLEAN", "expression": "TEXT"}]}]',
     "settings": '[{"name": "TEXT", "setting": "TEXT"}]',
     "session": '{"pid": "INTEGER", "usename": "TEXT", "datname": "TEXT", "role": "TEXT"}',
     "sessions": '[{"pid": "INTEGER", "usename": "TEXT", "datname": "TEXT", "active": "BOOLEAN"}]',
