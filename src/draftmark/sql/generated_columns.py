@@ -38,7 +38,6 @@ MAX_EXPRESSION_LENGTH = 2000  # The definition travels with every batch and scan
 _CLAUSE = "a generation expression"
 _QUERY_PREFIX = "SELECT ("
 _TIME_ZONES = ("UTC", "Pacific/Chatham")  # An immutable expression is the same in both.
-_BOOLEAN_TEXTS = pa.array(["false", "true"])
 
 
 class GeneratedColumn(NamedTuple):
@@ -53,7 +52,7 @@ class GeneratedColumn(NamedTuple):
         """Return the stored values for `rows`. Without `raises_errors`, an undefined value is NULL."""
         column, values = self.column, evaluate_rows(self.encoded, rows, raises_errors=raises_errors)
         if column.type is ColumnType.BOOLEAN:
-            return pa.DictionaryArray.from_arrays(values.cast(pa.int32()), _BOOLEAN_TEXTS)
+            return pa.DictionaryArray.from_arrays(values.cast(pa.int32()), ["false", "true"])
         if column.type is ColumnType.NUMERIC:
             is_too_large = pc.greater_equal(pc.abs(values), np.int64(10**column.precision))
             if raises_errors and pc.any(is_too_large).as_py():
