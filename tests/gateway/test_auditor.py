@@ -6,6 +6,7 @@ from prometheus_client import generate_latest
 
 from draftmark.gateway import auditor
 from draftmark.gateway.api import QueryRequest, User
+from draftmark.gateway.effort import FULL_EFFORT
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.sql.aggregation import GroupEstimates, Interval
 
@@ -16,9 +17,9 @@ BROKEN_CLASS, HONEST_CLASS = "total/0_filters", "by_lane/0_filters"
 def test_auditor_widens_a_broken_class_until_it_covers(open_gateway, shipments_table, other_session, monkeypatch):
     estimate_groups = ModelSet.estimate_groups
 
-    def estimate_with_bias(self, aggregation, confidence, widening=1.0):
+    def estimate_with_bias(self, aggregation, confidence, widening=1.0, effort=FULL_EFFORT):
         """Make sums without groups 2% too high, with a half-width of 1% before widening."""
-        estimates = estimate_groups(self, aggregation, confidence, widening)
+        estimates = estimate_groups(self, aggregation, confidence, widening, effort)
         if aggregation.group_keys or aggregation.measures[0].function != "sum":
             return estimates
         factors = (1.02, 1.02 - 0.01 * widening, 1.02 + 0.01 * widening)

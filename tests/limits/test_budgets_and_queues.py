@@ -12,6 +12,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairQueue
 from draftmark.gateway.admission import QueryAdmission
+from draftmark.gateway.effort import FULL_EFFORT
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.process_load import LoadTable, ProcessLoad
 from draftmark.gateway.shared_read import SharedRead
@@ -120,7 +121,7 @@ class FakeModelSet:
 async def run_model_query(executor, model_set, table_id="1", timeout_s=math.inf):
     aggregation = Aggregation(And(), (), (Measure("count"),))
     with QueryBudget("a", time.monotonic() + timeout_s), QueryAdmission(SharedRead()).admit_query() as entry:
-        return await executor.estimate_groups(table_id, model_set, aggregation, 0.95, 1, entry)
+        return await executor.estimate_groups(table_id, model_set, aggregation, 0.95, 1, FULL_EFFORT, entry)
 
 
 async def test_mispredicted_model_query_leaves_the_event_loop():

@@ -72,8 +72,9 @@ class CpuMeter:
         counters = {}
         for pid, role in pids.items():
             with contextlib.suppress(psutil.NoSuchProcess):
-                cpu_times = psutil.Process(pid).cpu_times()
-                counters[role, pid] = cpu_times.user + cpu_times.system
+                process = psutil.Process(pid)  # A gateway's descendants build its models.
+                members = [process, *(process.children(recursive=True) if role == "gateway" else ())]
+                counters[role, pid] = sum(sum(member.cpu_times()[:4]) for member in members)
         return counters
 
     def _fetch_gateway_cpu_s(self, index: int) -> float:

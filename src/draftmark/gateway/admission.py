@@ -157,6 +157,9 @@ class BacklogEntry:
     def is_gateway_overloaded(self) -> bool:
         return self._admission.is_overloaded()
 
+    def is_gateway_contended(self) -> bool:
+        return self._admission.is_contended()
+
     def check_wait(self, wait_s: float, expected_cost_s: float = 0.0) -> None:
         """Under overload, raise OVERLOADED if the query has waited too long for the CPU. Any thread may call it."""
         if self.is_gateway_overloaded() and wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):

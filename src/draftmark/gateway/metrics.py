@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -18,8 +18,8 @@ _CLUSTER_GAUGES = {
     "under_replicated_shard_count": "Shards with a replica that is missing, down, misplaced or not caught up",
     "lagging_shard_count": "Shards that the served watermark covers only in part",
     "watermark_lag_seconds": "Upper bound on the age of the oldest acknowledged row that is not visible",
-    "model_bytes": "Size of one copy of the models of all tables",
-    "model_budget_bytes": "The limit within which training keeps model_bytes",
+    "model_bytes": "Size of one copy of the model files of all tables",
+    "model_budget_bytes": "The most memory that the models may take on a gateway host",
 }
 _NODE_GAUGES = {
     "stored_bytes": "Size of the node's replicas",
@@ -54,6 +54,9 @@ class GatewayMetrics(Collector):
         self.audits = self._create_counter("audits", "Answers sampled for an audit", "outcome")
         self.cache_hits = self._create_counter("result_cache_hits", "Queries answered from the result cache")
         self.inserted_rows = self._create_counter("inserted_rows", "Acknowledged rows")
+        self.sampled_row_budget = Gauge(
+            "draftmark_sampled_row_budget", "The most sampled rows that a query now reads", registry=self.registry
+        )
         self.query_seconds = Histogram(
             "draftmark_query_seconds",
             "Time to answer a query, before encoding",

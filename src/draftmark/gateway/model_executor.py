@@ -9,7 +9,9 @@ from contextlib import ExitStack, suppress
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, BacklogEntry
+from draftmark.gateway.effort import EffortController
 from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
+from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
@@ -32,6 +34,7 @@ class ModelExecutor:
     """
 
     def __init__(self, load: ProcessLoad) -> None:
+        self.effort_controller = EffortController()
         self._load = load
         self._costs_s: dict[Hashable, float] = {}
         self._ordinary_executor = FairExecutor(3, MIN_PENDING_QUERY_COUNT, "model queries")
@@ -49,6 +52,7 @@ class ModelExecutor:
         aggregation: Aggregation,
         confidence: float,
         widening: float,
+        effort: Effort,
         backlog_entry: BacklogEntry,
         find_max_cost_s: Callable[[], Awaitable[float]] | None = None,
     ) -> GroupEstimates:
@@ -68,17 +72,20 @@ class ModelExecutor:
         def run_query() -> GroupEstimates:
             nonlocal thread_cost_s
             backlog_entry.check_wait(time.monotonic() - queued_time, expected_cost_s)
-            start_cpu_s = time.thread_time()
+            start_time, start_cpu_s = time.monotonic(), time.thread_time()
             try:
                 with ByteScope():
                     return estimate_aggregation(
                         model_set.schema,
                         aggregation,
-                        lambda part: model_set.estimate_groups(part, confidence, widening),
+                        lambda part: model_set.estimate_groups(part, confidence, widening, effort),
                     )
             finally:
                 cost_s = time.thread_time() - start_cpu_s
-                thread_cost_s += cost_s if threading.get_ident() != loop_thread_id else 0.0
+                if threading.get_ident() == loop_thread_id:
+                    self.effort_controller.record_inline_query(cost_s, time.monotonic() - start_time)
+                else:
+                    thread_cost_s += cost_s
                 self._costs_s[shape] = (cost_s + self._costs_s.get(shape, cost_s)) / 2
 
         try:
@@ -86,6 +93,7 @@ class ModelExecutor:
                 return await self._run_by_cost(run_query, expected_cost_s, backlog_entry, find_max_cost_s)
         finally:
             self._load.exclude_thread_time(thread_cost_s)
+            self.effort_controller.record_thread_time(thread_cost_s)
 
     async def _run_by_cost(
         self,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
+import weakref
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
@@ -83,6 +84,7 @@ class QueryRunner:
         self._view_cache = view_cache
         self._engines = engines
         self._metrics = metrics
+        metrics.sampled_row_budget.set_function(lambda: engines.model_executor.effort_controller.sampled_row_budget)
         self._result_cache = ResultCache()
         self._loop_slicer = LoopSlicer()
 
@@ -145,7 +147,7 @@ class QueryRunner:
             request.now,
             request.include_group_ids,
             view.status,
-            model_set,
+            model_set and weakref.ref(model_set),  # An idle gateway must not keep replaced models mapped.
             query.other_schemas,
         )
         if result := self._result_cache.get_result(view.tick, cache_key):
@@ -171,9 +173,13 @@ class QueryRunner:
             target,
             query.backlog_entry,
             may_exceed_timeout=request.timeout_ms is None,
+            max_error=request.max_error / (2 if confidence > request.confidence else 1),
         )
         if query.plan.aggregations or query.other_schemas or schema is NO_TABLE:
             result = await _answer_aggregates(query, source)
+            if result.visible_error and source.is_effort_reduced:  # The answer would be refused.
+                source = dataclasses.replace(source, needs_full_effort=True, is_fully_refined=True)
+                result = await _answer_aggregates(query, source)
             if result.visible_error and (view.status == "complete" or request.allow_partial):
                 result = await _refine_visible_errors(query, source, result)
         else:

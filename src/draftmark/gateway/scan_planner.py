@@ -17,6 +17,7 @@ from draftmark.gateway.scan_costs import SHARD_COST_S, ScanExtent, ScanLimits
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.ingest.writer import BatchWriter
+from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns, collect_input_columns, list_column_conjuncts, list_conjuncts
 from draftmark.scan.value_partitions import scan_in_partitions
@@ -37,6 +38,7 @@ from draftmark.sql.aggregation import (
 _KEY_READ_SHARE = 0.02  # At most about this share of the work of a whole scan goes to each key of a drill-down.
 _CORRECTION_HALF_LIFE_S = 30.0
 _MAX_KEY_COUNT = 1000
+_COUNTING_EFFORT = Effort(max_error=0.5, sampled_row_budget=50_000)  # A prediction of cost is rough anyway.
 
 
 @dataclass(frozen=True)
@@ -217,7 +219,7 @@ def _estimate_read_rows(
     schema = query.scope.schema
     conjuncts = list_column_conjuncts(query.aggregation.predicate, schema.time_column, schema.placement_column)
     aggregation = Aggregation(And((*conjuncts, *list_conjuncts(key_condition))), group_keys, (Measure("count"),))
-    counts = query.model_set.estimate_groups(aggregation, 0.95)
+    counts = query.model_set.estimate_groups(aggregation, 0.95, effort=_COUNTING_EFFORT)
     return counts, counts.measures[0].estimate.to_numpy()
 
 

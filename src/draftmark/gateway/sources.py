@@ -13,12 +13,14 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import BacklogEntry
 from draftmark.gateway.auditor import Auditor, ServedAnswer
+from draftmark.gateway.effort import FULL_EFFORT
 from draftmark.gateway.estimates import is_pruning_valid
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
+from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import CpuLimitError, get_deadline
 from draftmark.scan.preview import Preview
@@ -85,6 +87,9 @@ class ModelSource(_RefiningSource):
     target: ErrorTarget | None  # None disables refinement.
     backlog_entry: BacklogEntry
     may_exceed_timeout: bool = False  # For a scan that takes about as long as the query already has.
+    max_error: float = FULL_EFFORT.max_error  # Of each aggregate. The models read until a cell meets it.
+    needs_full_effort: bool = False
+    is_effort_reduced: bool = False  # For any aggregation so far.
     is_fully_refined: bool = True  # Each aggregation so far is known to meet `target` by itself.
     is_scan_preferred: bool = False  # As in GroupEstimates, for any aggregation so far.
 
@@ -92,9 +97,10 @@ class ModelSource(_RefiningSource):
         engines, schema = self.engines, self.scope.schema
         query = ModelQuery(aggregation, self.view.get_model_set(schema, aggregation.predicate), self.scope)
         widening = engines.auditor.get_widening(schema, aggregation)
-        estimates = await self._estimate_or_scan(query, widening)
+        effort = self._choose_effort(select_groups)
+        estimates = await self._estimate_or_scan(query, widening, effort)
         if adjusted := select_groups.adjust_for_selection(aggregation, estimates):
-            estimates = await self._estimate_or_scan(dataclasses.replace(query, aggregation=adjusted), widening)
+            estimates = await self._estimate_or_scan(dataclasses.replace(query, aggregation=adjusted), widening, effort)
         if self.job.is_background:
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         self.is_scan_preferred |= estimates.is_scan_preferred
@@ -114,7 +120,18 @@ class ModelSource(_RefiningSource):
             engines.auditor.offer_answer(ServedAnswer(query, estimates, select_groups, self.confidence, widening))
         return estimates
 
-    async def _estimate_or_scan(self, query: ModelQuery, widening: float) -> GroupEstimates:
+    def _choose_effort(self, select_groups: GroupSelector) -> Effort:
+        effort = FULL_EFFORT._replace(max_error=min(self.max_error, FULL_EFFORT.max_error))
+        if self.needs_full_effort or self.job.is_background:
+            return effort
+        # A subquery would refuse the selection error of omitted contenders.
+        limited = self.engines.model_executor.effort_controller.limit_effort(
+            effort, self.backlog_entry.is_gateway_contended(), not select_groups.keeps_possible_rows
+        )
+        self.is_effort_reduced |= limited is not effort
+        return limited
+
+    async def _estimate_or_scan(self, query: ModelQuery, widening: float, effort: Effort) -> GroupEstimates:
         """With refinement, a scan replaces the models once they prove slower than it."""
         refiner, replacement = self.engines.refiner, None
         estimate_groups = partial(
@@ -124,6 +141,7 @@ class ModelSource(_RefiningSource):
             query.aggregation,
             self.confidence,
             widening,
+            effort,
             self.backlog_entry,
         )
 

@@ -1,0 +1,56 @@
+"""Under load, queries read fewer sampled rows before any is refused. Their intervals widen, and still hold.
+
+journal/query-effort.md has the measurements.
+"""
+
+import math
+import time
+
+from draftmark.model.estimation.allocation import Effort
+
+FULL_EFFORT = Effort()
+MIN_SAMPLED_ROW_BUDGET = 500_000.0
+
+_INTERVAL_S = 0.25
+_TARGET_UTILIZATION = 0.7
+_MIN_FACTOR, _MAX_FACTOR = 0.5, 1.25  # Of the budget, for each interval.
+_SAMPLED_ROWS_PER_CONTENDER = 3000
+
+
+class EffortController:
+    """Adjusts the budget so that the process stays below _TARGET_UTILIZATION. Only the event loop may call it."""
+
+    def __init__(self) -> None:
+        self.sampled_row_budget = FULL_EFFORT.sampled_row_budget
+        self._start_interval(time.monotonic())
+
+    def _start_interval(self, now_s: float) -> None:
+        self._start_time_s, self._start_cpu_s = now_s, time.thread_time()
+        self._thread_cpu_s = self._inline_cpu_s = self._inline_duration_s = 0.0
+
+    def record_inline_query(self, cpu_s: float, duration_s: float) -> None:
+        """`duration_s` exceeds `cpu_s` by the wait for a core or for the GIL."""
+        self._inline_cpu_s += cpu_s
+        self._inline_duration_s += duration_s
+
+    def record_thread_time(self, cpu_s: float) -> None:
+        self._thread_cpu_s += cpu_s
+
+    def _update_budget(self, is_contended: bool) -> None:
+        now_s = time.monotonic()
+        if (elapsed_s := now_s - self._start_time_s) < _INTERVAL_S:
+            return
+        slowdown = max(self._inline_duration_s / self._inline_cpu_s, 1) if self._inline_cpu_s else 1
+        utilization = slowdown * (time.thread_time() - self._start_cpu_s + self._thread_cpu_s) / elapsed_s
+        factor = min(max((_TARGET_UTILIZATION / max(utilization, 1e-6)) ** 2, _MIN_FACTOR), _MAX_FACTOR)
+        budget = max(self.sampled_row_budget * factor, MIN_SAMPLED_ROW_BUDGET) if is_contended else math.inf
+        self.sampled_row_budget = min(budget, FULL_EFFORT.sampled_row_budget)
+        self._start_interval(now_s)
+
+    def limit_effort(self, effort: Effort, is_contended: bool, may_omit_contenders: bool) -> Effort:
+        """Return `effort` itself unless the budget is reduced. A lone client causes no contention."""
+        self._update_budget(is_contended)
+        if (budget := self.sampled_row_budget) >= effort.sampled_row_budget:
+            return effort
+        contender_count = budget / _SAMPLED_ROWS_PER_CONTENDER if may_omit_contenders else math.inf
+        return effort._replace(sampled_row_budget=budget, max_contender_count=contender_count)
