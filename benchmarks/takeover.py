@@ -24,7 +24,6 @@ from draftmark.column_types import ColumnType
 from draftmark.config import NodeConfig
 from draftmark.controller.election import CANDIDATE_COUNT, run_controller_election
 from draftmark.controller.liveness import LivenessMonitor
-from draftmark.controller.model_messages import BUILD_DELTA
 from draftmark.controller.publisher import Publisher
 from draftmark.controller.training import Trainer
 from draftmark.controller.view import VIEW_KEY
@@ -34,6 +33,7 @@ from draftmark.ingest.messages import CLOSE_TICK
 from draftmark.node.coordinator_copy import open_copy_service
 from draftmark.node.joining import create_or_join_cluster
 from draftmark.node.model_service import open_model_service
+from draftmark.node.report_messages import BUILD_DELTA
 from draftmark.rpc import RpcClient, RpcServer
 from draftmark.schema import Column, TableSchema
 from tests.coordinator.servers import run_coordinator_servers

@@ -83,7 +83,7 @@ def _describe_job(job: TrainingJob, policy: TrainingPolicy) -> Job:
     if job.kind is JobKind.PLAN:
         return BuildPlan(previous_plan=job.plan)
     if job.kind is JobKind.SETTLED_PLAN:
-        return BuildPlan(is_settled=True, window_count=len(policy.split_run(policy.table.models, JobKind.OPTIMIZE)))
+        return BuildPlan(is_settled=True, window_count=policy.count_settled_windows())
     if job.kind is JobKind.ADD:
         return AddFiles(files, is_delta)
     if job.kind is JobKind.SUBTRACT and (base := job.inputs[0].base):

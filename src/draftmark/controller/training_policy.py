@@ -114,11 +114,20 @@ class TrainingPolicy:
             return [self._create_plan_job(JobKind.SETTLED_PLAN, models)]
         return [
             _create_job(JobKind.OPTIMIZE, group, ModelKind.SETTLED, plan.file)
-            for group in self.split_run(models, JobKind.OPTIMIZE, plan.max_window_row_count)
+            for group in self._split_run(models, JobKind.OPTIMIZE, plan.max_window_row_count)
             if len(group) > 1 or group[0].needs_rebuild or not _is_settled(group[0], plan)
         ]
 
-    def split_run(self, run: Run, kind: JobKind, max_row_count: float = math.inf) -> list[Run]:
+    def count_settled_windows(self) -> int:
+        """Return the number of files that OPTIMIZE TABLE is expected to build."""
+        return len(self._split_run(self.table.models, JobKind.OPTIMIZE, self._max_window_row_count))
+
+    @property
+    def _max_window_row_count(self) -> int:
+        plans = filter(None, (self.table.plan, self.table.settled_plan))
+        return min((plan.max_window_row_count for plan in plans), default=_SETTINGS.max_window_row_count)
+
+    def _split_run(self, run: Run, kind: JobKind, max_row_count: float) -> list[Run]:
         max_row_count = min(max_row_count, self.max_row_counts.get(kind, math.inf))
         groups: list[list[ModelRecord]] = []
         row_count = 0
@@ -161,15 +170,13 @@ class TrainingPolicy:
 
     def _split_rebuild(self, *models: ModelRecord) -> Iterator[Run]:
         """The groups shrink toward the newest rows, so that queries of recent times are answered early."""
-        plans = filter(None, (self.table.plan, self.table.settled_plan))
-        max_row_count = min((plan.max_window_row_count for plan in plans), default=math.inf)
         newer_row_count = _count_rows(self.table.models[self.table.models.index(models[-1]) + 1 :])
         while models:
             row_counts = itertools.accumulate(model.rows.row_count for model in reversed(models))
             count = max(sum(each <= max(MIN_REBUILD_ROW_COUNT, newer_row_count) for each in row_counts), 1)
             models, newest = models[:-count], models[-count:]
             newer_row_count += _count_rows(newest)
-            yield from self.split_run(newest, JobKind.REBUILD, max_row_count)
+            yield from self._split_run(newest, JobKind.REBUILD, self._max_window_row_count)
 
     def _plan_next_plan(self) -> Iterator[TrainingJob]:
         models, plan, row_count = self.table.models, self.table.plan, self.table.row_count
@@ -197,7 +204,7 @@ class TrainingPolicy:
             if is_unplanned and JobKind.PLAN in kinds:
                 continue
             max_row_count = min(plan.max_window_row_count, _SETTINGS.max_window_row_count)
-            *full_groups, last_group = self.split_run(run, JobKind.WINDOW, max_row_count)
+            *full_groups, last_group = self._split_run(run, JobKind.WINDOW, max_row_count)
             # Much of a job's time is independent of its rows, so one job for all that have waited catches up.
             is_due = not full_groups and JobKind.WINDOW not in kinds and self._is_window_due(last_group, plan)
             for group in [last_group] if is_due else full_groups:
