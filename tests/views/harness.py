@@ -134,6 +134,9 @@ class InProcessCluster:
         """Return the tick that covers the rows."""
         lanes = pa.array(self._random.integers(0, lane_count, row_count)).cast(pa.string()).dictionary_encode()
         rows = pa.table([lanes, self._random.lognormal(size=row_count)], schema=schema.to_arrow())
+        return await self.write_rows(schema, rows)
+
+    async def write_rows(self, schema, rows):
         key = uuid.uuid4().hex
         return (await wait_until(lambda: self._writer.write_batch(schema, rows, key)))[1]
 

@@ -49,7 +49,15 @@ class RowChange:
                 len(ranges) == 1 and not self.retained_tick and 2 * ranges[0].row_count >= model.rows.row_count
             )
             base = SubtractionBase(model.file, table.deletions.count) if model.file and can_subtract else None
-            missing = ModelRecord(model.rows, model.kind, None, model.plan, time_limits=model.time_limits, base=base)
+            missing = ModelRecord(
+                model.rows,
+                model.kind,
+                None,
+                model.plan,
+                key_sketch=model.key_sketch,
+                time_limits=model.time_limits,
+                base=base,
+            )
             models += [replace(missing, rows=rows) for rows in ranges if rows.row_count]
         if self.replacements and self.deletions != table.deletions:
             table = replace(table, settled_plan=None)  # The next OPTIMIZE TABLE plans for the remaining rows.

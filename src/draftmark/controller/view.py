@@ -231,7 +231,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def remove_plans(self) -> "TableView":
         """Remove every plan and model file, so that both are made again from rows."""
-        models = tuple(ModelRecord(each.rows, each.kind, None, time_limits=each.time_limits) for each in self.models)
+        models = tuple(ModelRecord(each.rows, each.kind, None) for each in self.models)
         return msgspec.structs.replace(self, models=models, upcoming_models=(), jobs=(), plan=None, settled_plan=None)
 
     def refresh_plan(self, model: ModelRecord) -> ModelRecord:
