@@ -87,7 +87,7 @@ async def follow_stream(stream, cache_directory, budget_bytes, tick_count, barri
             started_s = time.monotonic()
             await asyncio.sleep(0.01)
             delays_s.append(time.monotonic() - started_s - 0.01)
-            if step % 50 == 0:
+            if step % 25 == 0:
                 cache.start_compactions(tick)
             if step % 500 == 0:
                 deletions.append(asyncio.create_task(cache.delete_unused_files([loaded])))

@@ -46,7 +46,7 @@ def test_budget_follows_the_load(monkeypatch):
         ("SELECT SUM(cost) FROM {}", {}, [(0.02, 30_000, 10)]),
         ("SELECT SUM(cost) FROM {}", {"max_error": 0.0, "timeout_ms": 9000}, [(0, 2e7, math.inf)]),
         ("SELECT SUM(cost) / SUM(weight) FROM {}", {}, [(0.01, 30_000, 10)]),
-        ("SELECT s FROM (SELECT SUM(cost) s FROM {} GROUP BY lane) q ORDER BY s", {}, [(0.02, 30_000, math.inf)]),
+        ("SELECT COUNT(*) FROM (SELECT lane FROM {} GROUP BY lane) q", {}, [(0.02, 30_000, math.inf)]),
         (
             "SELECT lane, SUM(cost) FROM {} GROUP BY lane",
             {"allow_wide": False},
