@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from draftmark.controller import deltas, publisher, retention, table_updater, training
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord
+from draftmark.controller.model_messages import BuildWindow
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.coordinator.records import TICK_KEY, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -37,13 +38,14 @@ async def advance_clocks(cluster, monkeypatch, hour_count):
         await cluster.views.acquire_current_view(TIMEOUT_S)
 
 
-def suspend_calls(monkeypatch, module, name):
+def suspend_calls(monkeypatch, module, name, is_suspended=lambda *_: True):
     """Return the event that the first call sets, and the one for which all calls wait."""
     function, has_started, may_continue = getattr(module, name), asyncio.Event(), asyncio.Event()
 
     async def wait_and_call(*arguments):
-        has_started.set()
-        await may_continue.wait()
+        if is_suspended(*arguments):
+            has_started.set()
+            await may_continue.wait()
         return await function(*arguments)
 
     monkeypatch.setattr(module, name, wait_and_call)
@@ -57,7 +59,9 @@ def test_retention_that_is_set_during_optimize_keeps_old_and_new_rows_apart(tmp_
         await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
         await advance_clocks(cluster, monkeypatch, 24)
         await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
-        is_training, may_train = suspend_calls(monkeypatch, training, "build_remote_model")
+        is_training, may_train = suspend_calls(
+            monkeypatch, training, "build_remote_model", lambda *arguments: isinstance(arguments[-1].job, BuildWindow)
+        )
         is_planning, may_plan = suspend_calls(monkeypatch, table_updater, "plan_row_change")
 
         async def read_table():
@@ -76,8 +80,6 @@ def test_retention_that_is_set_during_optimize_keeps_old_and_new_rows_apart(tmp_
             await optimization
         assert max(model.rows.row_count for model in (await wait_until(read_table)).models) <= 1000
 
-    for name in ("_plan_idle", "_plan_first_level"):  # Only OPTIMIZE joins the two batches.
-        monkeypatch.setattr(training.TrainingPolicy, name, lambda *_: [])
     run_scenario(tmp_path, scenario, node_count=1)
 
 

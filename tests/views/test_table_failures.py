@@ -5,6 +5,7 @@ import time
 import pytest
 
 from draftmark.controller import table_updater, training
+from draftmark.controller.training_policy import TrainingPolicy
 from draftmark.replication.override import force_recovery
 from draftmark.schema import TableSchema
 from draftmark.storage.shard_store import ShardStore
@@ -24,7 +25,8 @@ def test_failed_step_affects_only_its_table_and_is_reported(tmp_path, monkeypatc
     function = getattr(*STEPS[step_name])
 
     def fail_for_one_table(*arguments):
-        if any(isinstance(each, TableSchema) and each.name == "failing" for each in arguments):
+        schemas = (each.schema if isinstance(each, TrainingPolicy) else each for each in arguments)
+        if any(isinstance(each, TableSchema) and each.name == "failing" for each in schemas):
             raise ValueError("injected")
         return function(*arguments)
 

@@ -90,8 +90,8 @@ def _get_step_us(schema: TableSchema) -> int:
     return max(retention_us // WINDOWS_PER_RETENTION - retention_us // LAG_TICKS_PER_AGE, 1)
 
 
-def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None]:
-    return table.group_columns, table.coarsening
+def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None, tuple[str, ...]]:
+    return table.group_columns, table.coarsening, table.generated_columns
 
 
 class TableUpdater:
@@ -175,6 +175,7 @@ class TableUpdater:
         if table.group_columns is None:
             initial = served_job.request.schema if served_job and not table.coarsening else schema
             table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
+            table = replace(table, generated_columns=initial.generated_columns)
         try:
             table = self._advance_table(schema, table, served_job, successor_job, cut)
             message = self._row_change_errors.get(schema.table_id)
@@ -247,16 +248,16 @@ class TableUpdater:
             coarsening = choose_coarsening(schema, table, configured_limit or self._default_key_limit)
             if coarsening == table.coarsening:
                 coarsening = self._budget_coarsenings.pop(schema.table_id, coarsening)
+        has_new_columns |= not set(schema.generated_columns) <= set(table.generated_columns)
         if not has_new_columns and coarsening == table.coarsening:
             return table
-        logger.warning(
-            "retraining table %s: group columns %s, coarsening %s", schema.name, schema.group_columns, coarsening
-        )
-        return replace(table.remove_plans(), group_columns=schema.group_columns, coarsening=coarsening)
+        options = {"group_columns": schema.group_columns, "generated_columns": schema.generated_columns}
+        logger.warning("retraining table %s: %s, coarsening %s", schema.name, options, coarsening)
+        return replace(table.remove_plans(), coarsening=coarsening, **options)
 
     def _create_successor(self, table: TableView, revised: TableView) -> TableView | None:
         """Return None if `revised` has the definition of `table` again."""
-        fields = ("group_columns", "coarsening", "deletions", "retention_us", "retained_tick")
+        fields = ("group_columns", "generated_columns", "coarsening", "deletions", "retention_us", "retained_tick")
         if all(getattr(table, name) == getattr(revised, name) for name in fields):
             return None
         return replace(revised, upcoming_models=(), jobs=(), is_behind=False, training_error=None)

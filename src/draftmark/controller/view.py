@@ -177,6 +177,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     deletions: AppliedDeletions = AppliedDeletions()
     jobs: tuple[JobRecord, ...] = ()  # Their results are valid only for this view's definition and rows.
     successor: "TableView | None" = None  # Replaces this view once its models are built. See `table_updater`.
+    generated_columns: tuple[str, ...] = ()  # Those that all `models` have. It counts as one of the options above.
 
     @property
     def rebuilding_row_count(self) -> int:
@@ -212,8 +213,10 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
         names = schema.group_columns if self.group_columns is None else self.group_columns
         if self.coarsening is not None:
             names = tuple(name for name in names if name not in self.coarsening.omitted_columns)
+        modeled_names = schema.generated_columns if self.group_columns is None else self.generated_columns
         return msgspec.structs.replace(
             schema.replace_group_columns(names),
+            unmodeled_columns=tuple(name for name in schema.generated_columns if name not in modeled_names),
             deletion_count=self.deletions.count,
             tombstone_tick=self.deletions.tombstone_tick,
         )
