@@ -193,8 +193,21 @@ def test_copy(databases, connections, options):
     texts = ["plain", "", None, "none", "a,b", "a;b", "a|b", 'q"q', "tab\t", "line\nfeed\r", "back\\slash", "é😀"] * 2
     databases.actual.execute("SET draftmark.answer_columns = off")
     bodies = []
-    with databases.create_table("copied", "n INTEGER, s TEXT, x REAL", [range(24), texts, [0.1, None, 1e20] * 8]):
+    times = [datetime(1 + 400 * index, 1, 10, 20, 30, 0, index % 3 * 10 ** (index % 6)) for index in range(24)]
+    columns = {
+        "n INTEGER": range(24),
+        "s TEXT": texts,
+        "r REAL": [0.1, None, 1e20] * 8,
+        "x DOUBLE PRECISION": [None, 0.0, *((-7.3) ** (3 * index - 30) for index in range(22))],
+        "price NUMERIC(18, 6)": [None, 0, *(Decimal(-3) ** index / 10**6 for index in range(22))],
+        "tiny NUMERIC(18, 9)": [Decimal(index) / 10**9 for index in range(24)],
+        "day DATE": [time.date() for time in times],
+        "ts TIMESTAMP": times,
+        "tz TIMESTAMPTZ": [None, *(time.replace(tzinfo=UTC) for time in times[1:])],
+    }
+    with databases.create_table("copied", ", ".join(columns), list(columns.values())):
         for connection in connections:
+            connection.execute(f"SET TIME ZONE '{'Etc/GMT+5' if 'HEADER' in options else 'UTC'}'")
             with connection.cursor().copy(f"COPY (SELECT * FROM copied ORDER BY n) TO STDOUT {options}") as copy:
                 bodies.append(list(map(bytes, copy)))
             with connection.cursor().copy(f"COPY copied (s, n) TO STDOUT {options}") as copy:

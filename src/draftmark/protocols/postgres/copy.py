@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.protocols.postgres.backend import encode_command_complete, encode_message
-from draftmark.protocols.postgres.data_rows import RowEncoder, wrap_as_binary
+from draftmark.protocols.postgres.data_rows import RowEncoder, format_floats, wrap_as_binary
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.executor import QUERY_KEYWORDS
 from draftmark.protocols.postgres.results import Result
@@ -133,7 +133,9 @@ class CopyEncoder:
 
     def _encode_column(self, values: pa.Array, oid: int) -> pa.Array:
         """Only the values that may need an escape cost a Python call."""
-        texts = self._row_encoder.encode_column(values, oid, False).cast(pa.binary())
+        is_float = values.type == pa.float64()
+        texts = format_floats(values) if is_float else self._row_encoder.encode_column(values, oid, False)
+        texts = texts.cast(pa.binary())
         is_special = pc.or_(pc.match_substring_regex(texts, _MAYBE_SPECIAL), pc.equal(texts, self._copy.null))
         if pc.any(is_special := is_special.fill_null(False)).as_py():
             escaped = pa.array(list(map(self._escape_value, texts.filter(is_special).to_pylist())), pa.binary())

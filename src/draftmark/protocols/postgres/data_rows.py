@@ -26,6 +26,7 @@ from draftmark.protocols.postgres.values import encode_field, encode_value
 # Below this, the fixed cost of the kernels exceeds the cost of a Python call per value.
 _MIN_VECTORIZED_ROW_COUNT = 12
 _HEADER_BYTES = 7
+_MAX_PLAIN_SCALE = 6  # Arrow writes a smaller decimal with an exponent.
 _FALSE, _TRUE = b"ft"
 _ARROW_OIDS = {
     **{item.arrow_type: Oid[item.postgres_name.upper()] for item in TYPE_DESCRIPTIONS.values()},
@@ -92,9 +93,32 @@ class RowEncoder:
         return self._encode_values(distinct.dictionary, oid, is_binary).take(distinct.indices)
 
     def _encode_values(self, values: pa.Array, oid: int, is_binary: bool) -> pa.Array:
+        is_vectorized = not is_binary and len(values) >= _MIN_VECTORIZED_ROW_COUNT
+        if is_vectorized and (texts := _format_values(values, self._time_zone)) is not None:
+            return texts
         return pa.array(
             [encode_value(value, oid, is_binary, self._time_zone) for value in values.to_pylist()], pa.binary()
         )
+
+
+def _format_values(values: pa.Array, time_zone: tzinfo) -> pa.Array | None:
+    """Return the text format of the types that Arrow's casts spell as PostgreSQL does, or nearly."""
+    data_type = values.type
+    if pa.types.is_date32(data_type) or (pa.types.is_decimal(data_type) and data_type.scale <= _MAX_PLAIN_SCALE):
+        return values.cast(pa.string())
+    if not pa.types.is_timestamp(data_type) or (data_type.tz and time_zone is not UTC):
+        return None
+    texts = pc.ascii_rtrim(pc.ascii_rtrim(values.cast(pa.timestamp("us")).cast(pa.string()), "0"), ".")
+    return pc.binary_join_element_wise(texts, "+00", "") if data_type.tz else texts
+
+
+def format_floats(values: pa.Array) -> pa.Array:
+    """Return the text format of float64 values, by cutting it out of their DataRow messages."""
+    table = pa.table([values.fill_null(0.0)], [""])
+    messages = RowEncoder([ResultColumn("", Oid.FLOAT8)], [0], [], UTC).encode_table(table)
+    # Each message is shorter than 256 bytes, so its length starts with three zeros.
+    parts = pc.split_pattern(pa.array([messages], pa.binary()), RowEncoder.message_type + bytes(3)).values[1:]
+    return pc.if_else(values.is_valid(), pc.binary_slice(parts, _HEADER_BYTES, 256), None)
 
 
 def wrap_as_binary(values: np.ndarray) -> pa.Array:
