@@ -15,6 +15,7 @@ from draftmark.gateway.api import QueryRequest
 from draftmark.scan.preview import Preview
 from draftmark.sql.aggregation import And, RowExpression, RowOrder
 from tests.gateway.session import ARROW_CONTENT_TYPE, Session, assert_error
+from tests.waiting import wait_until
 
 ROW_COUNT = 240_000
 IDS = np.arange(ROW_COUNT)
@@ -115,6 +116,26 @@ def test_stream_keeps_its_watermark_and_survives_a_lost_cursor(cluster, session,
             return pa.concat_tables(tables)["id"].to_numpy()
 
     assert (np.sort(asyncio.run(read_ids())) == IDS).all()
+
+
+def test_abandoned_and_idle_streams_free_their_slots(cluster, table, open_gateway, monkeypatch):
+    monkeypatch.setattr(exports, "MAX_EXPORT_COUNT", 1)
+
+    async def run_exports():
+        async with open_gateway() as gateway:
+            user, request = await gateway.authenticate_token(cluster.token), QueryRequest(f"SELECT * FROM {table}")
+            result = await gateway.execute_statement(request, user)
+            with pytest.raises(DraftmarkError, match="streamed queries in progress"):
+                await gateway.execute_statement(request, user)
+            del result
+            await wait_until(lambda: not gateway._exporter.limit.used, 30)
+            monkeypatch.setattr(exports, "IDLE_TIMEOUT_S", 0)
+            result = await gateway.execute_statement(request, user)
+            await wait_until(lambda: not gateway._exporter.limit.used, 30)
+            with pytest.raises(DraftmarkError, match="read no row"):
+                await anext(result.more_rows)
+
+    asyncio.run(run_exports())
 
 
 @pytest.mark.parametrize("distinct_count", [1, 7, 10**9])

@@ -8,8 +8,9 @@ import asyncio
 import dataclasses
 import os
 import time
+import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
@@ -46,6 +47,7 @@ from draftmark.tasks import gather_or_cancel
 from draftmark.ticks import parse_watermark
 
 MAX_EXPORT_COUNT = 32
+IDLE_TIMEOUT_S = 600.0
 PIECE_ROW_COUNT = 500_000
 
 _FAN_OUT = 8
@@ -99,7 +101,35 @@ class RowExporter:
             size_bytes += page.nbytes
         fields = {field.name: getattr(header, field.name) for field in dataclasses.fields(header)}
         fields |= {"table": pa.concat_tables(tables), "rows_scanned": source.job.row_count, "encoded_bodies": None}
-        return QueryResult(**fields) if size_bytes < PAGE_BYTES else StreamedResult(**fields, more_rows=pages)
+        return (
+            QueryResult(**fields)
+            if size_bytes < PAGE_BYTES
+            else StreamedResult(**fields, more_rows=_ExpiringPages(pages))
+        )
+
+
+class _ExpiringPages(AsyncIterator[pa.Table]):
+    """Frees the slot and the files of an export whose client reads nothing for IDLE_TIMEOUT_S."""
+
+    def __init__(self, pages: AsyncGenerator[pa.Table, None]) -> None:
+        self._pages: AsyncGenerator[pa.Table, None] | None = pages
+        self._start_timer()
+
+    def _start_timer(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_S, self._drop_pages, weakref.ref(self))
+
+    @staticmethod
+    def _drop_pages(reference: "weakref.ref[_ExpiringPages]") -> None:
+        if (pages := reference()) is not None:
+            pages._pages = None
+
+    async def __anext__(self) -> pa.Table:
+        self._timer.cancel()
+        if self._pages is None:
+            raise DraftmarkError(ErrorCode.TIMEOUT, f"the client read no row of the result for {IDLE_TIMEOUT_S:g} s")
+        page = await anext(self._pages)
+        self._start_timer()
+        return page
 
 
 class _Export:
@@ -113,7 +143,7 @@ class _Export:
         self._user_name = get_user_name()
         self._directory = exporter.context.gateway_config.cache_directory
 
-    async def generate_pages(self) -> AsyncIterator[pa.Table]:
+    async def generate_pages(self) -> AsyncGenerator[pa.Table, None]:
         stage = self._resolved.stage
         skipped_count, remaining_count = stage.offset, stage.limit
         with self._exporter.limit.reserve(1, self._user_name):

@@ -136,7 +136,9 @@ class CopyEncoder:
         is_float = values.type == pa.float64()
         texts = format_floats(values) if is_float else self._row_encoder.encode_column(values, oid, False)
         texts = texts.cast(pa.binary())
-        is_special = pc.or_(pc.match_substring_regex(texts, _MAYBE_SPECIAL), pc.equal(texts, self._copy.null))
+        is_special = pc.equal(texts, self._copy.null)
+        if pa.types.is_string(values.type):
+            is_special = pc.or_(is_special, pc.match_substring_regex(texts, _MAYBE_SPECIAL))
         if pc.any(is_special := is_special.fill_null(False)).as_py():
             escaped = pa.array(list(map(self._escape_value, texts.filter(is_special).to_pylist())), pa.binary())
             texts = pc.replace_with_mask(texts, is_special, escaped)
