@@ -16,7 +16,8 @@ from draftmark.storage.backup_location import BackupLocation, compute_checksum
 from draftmark.storage.commands import Routing
 from draftmark.ticks import parse_watermark
 
-# Format 2 lacks SQL views and the settings of users. Format 1 also has no checksum of the index or in file names.
+# Format 2 lacks SQL views, roles, the owners of tables and the settings of users.
+# Format 1 also has no checksum of the index or in file names.
 FORMAT_VERSION = 3
 
 _CHECKSUM_PREFIX = b'{"checksum": "'

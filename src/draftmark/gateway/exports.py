@@ -26,10 +26,10 @@ from draftmark.gateway.queries import (
     DEFAULT_EXACT_TIMEOUT_S,
     PlannedQuery,
     QueryRunner,
-    _check_as_of,
-    _list_other_scopes,
-    _parse_lagging_shards,
+    check_as_of,
     get_timeout_s,
+    list_other_scopes,
+    parse_lagging_shards,
 )
 from draftmark.gateway.scanner import RowScope, ScanJob
 from draftmark.gateway.select_driver import run_steps
@@ -84,10 +84,10 @@ class RowExporter:
         timeout_s = get_timeout_s(request, DEFAULT_EXACT_TIMEOUT_S)
         set_deadline(deadline := time.monotonic() + timeout_s)
         view = await self._view_cache.acquire_view(tick := parse_watermark(header.watermark), timeout_s)
-        lagging_shards = _parse_lagging_shards(header.lagging_shards, view, tick)
+        lagging_shards = parse_lagging_shards(header.lagging_shards, view, tick)
         scope = dataclasses.replace(RowScope.from_view(view, query.schema), tick=tick, lagging_shards=lagging_shards)
         try:
-            scope, other_scopes = _check_as_of(view, scope), _list_other_scopes(query, view, scope)
+            scope, other_scopes = check_as_of(view, scope), list_other_scopes(query, view, scope)
         except DraftmarkError:
             if request.as_of is not None:
                 raise

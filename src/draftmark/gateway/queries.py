@@ -167,7 +167,7 @@ class QueryRunner:
             self._engines,
             scope,
             job,
-            _list_other_scopes(query, view, scope),
+            list_other_scopes(query, view, scope),
             view,
             confidence,
             target,
@@ -197,7 +197,7 @@ class QueryRunner:
         min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
 
         async def scan_scope(view: ServedView, scope: RowScope, status: AnswerStatus) -> QueryResult:
-            source = ExactSource(self._engines, scope, ScanJob(deadline), _list_other_scopes(query, view, scope))
+            source = ExactSource(self._engines, scope, ScanJob(deadline), list_other_scopes(query, view, scope))
             return await _execute_plan(query, source, status)
 
         if request.as_of is not None:
@@ -245,11 +245,11 @@ class QueryRunner:
         if tick < max(min_tick, 0):
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "as_of is earlier than min_watermark, or than 1970")
         view = await self._view_cache.acquire_view(tick, deadline - time.monotonic())
-        lagging_shards = _parse_lagging_shards(request.lagging_shards or {}, view, tick)
+        lagging_shards = parse_lagging_shards(request.lagging_shards or {}, view, tick)
         scope = dataclasses.replace(RowScope.from_view(view, schema), tick=tick, lagging_shards=lagging_shards)
         return (
             view,
-            _check_as_of(view, scope),
+            check_as_of(view, scope),
             "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale",
         )
 
@@ -262,7 +262,7 @@ def _has_failed(task: asyncio.Task[QueryResult]) -> bool:
     return task.done() and task.exception() is not None
 
 
-def _check_as_of(view: ServedView, scope: RowScope) -> RowScope:
+def check_as_of(view: ServedView, scope: RowScope) -> RowScope:
     """Return `scope` with the rows that have expired since its tick, or refuse it if rows of that tick may be gone."""
     if scope.tick < (tick := view.get_deletions(scope.schema).effective_tick):
         message = f'as_of is before {format_watermark(tick)}, when rows were deleted from "{scope.schema.name}"'
@@ -279,10 +279,10 @@ def _check_as_of(view: ServedView, scope: RowScope) -> RowScope:
     return dataclasses.replace(scope, after_tick=expiry.previous_retained_tick)
 
 
-def _list_other_scopes(query: PlannedQuery, view: ServedView, scope: RowScope) -> dict[str, RowScope]:
+def list_other_scopes(query: PlannedQuery, view: ServedView, scope: RowScope) -> dict[str, RowScope]:
     """Return the rows of the query's other tables at the watermark of `scope`."""
     return {
-        schema.name: _check_as_of(
+        schema.name: check_as_of(
             view,
             dataclasses.replace(RowScope.from_view(view, schema), tick=scope.tick, lagging_shards=scope.lagging_shards),
         )
@@ -397,7 +397,7 @@ def _format_lagging_shards(ticks: Mapping[int, int | None]) -> dict[str, str | N
     return {f"{_SHARD_PREFIX}{id_}": None if tick is None else format_watermark(tick) for id_, tick in ticks.items()}
 
 
-def _parse_lagging_shards(watermarks: Mapping[str, str | None], view: ServedView, tick: int) -> dict[int, int | None]:
+def parse_lagging_shards(watermarks: Mapping[str, str | None], view: ServedView, tick: int) -> dict[int, int | None]:
     shard_ids = {f"{_SHARD_PREFIX}{shard_id}": shard_id for shard_id in view.shard_ids}
     ticks: dict[int, int | None] = {}
     for name, watermark in watermarks.items():
