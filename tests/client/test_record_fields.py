@@ -36,6 +36,28 @@ def test_unknown_fields_are_counted_once_and_only_for_valid_records(caplog):
 
 
 @pytest.mark.parametrize(
+    ("value", "expected_row", "expected_counts"),
+    [
+        (b'{"id": 2, "a": {"id": 3, "city": [{"id": 4}]}, "b": null}', (2, None, None), {"a": 1, "b": 1}),
+        (b'{"a": [[], {}], "\\u0069d": 2}', (2, None, None), {"a": 1}),
+        (b'{"ID": 2, "a": 1}', (2, None, None), {"a": 1}),
+        (b'{"id": "2", "a": 1}', (2, None, None), {"a": 1}),
+        (b'{"id": 2, "a": NaN}', (2, None, None), {"a": 1}),
+        (b'{"id": 2, "a": 1e999}', (2, None, None), {"a": 1}),
+        (b'{"id": 2, "a": "\xff"}', (2, None, None), {"a": 1}),
+        (b'{"id": 2, "id": 3, "a": 1}', None, {}),
+        (b'{"id": 2, "a": 1} {"id": 3}', None, {}),
+        (b'{"id": 2, "a": ' + b"[" * 100_000 + b"]" * 100_000 + b"}", None, {}),
+    ],
+    ids=lambda value: repr(value)[:40],
+)
+def test_unknown_field_does_not_change_the_columns(value, expected_row, expected_counts):
+    rows, causes, counts = decode_values([b'{"id": 1, "new": 1}', value], ignores_unknown=True)
+    assert rows == [(1, None, None), *filter(None, [expected_row])]
+    assert (list(causes), counts) == ([] if expected_row else [1], {"new": 1, **expected_counts})
+
+
+@pytest.mark.parametrize(
     ("fields", "value", "expected_row", "expected_counts"),
     [
         (["city=a.b.c"], '{"id": 1, "a": {"b": {"c": "Oslo", "d": 1}}}', (1, "Oslo", None), {"a.b.d": 1}),

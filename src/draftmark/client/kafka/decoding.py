@@ -95,8 +95,7 @@ class RecordDecoder:
         def read_blocks() -> Iterator[NumberedRows]:
             nonlocal selector  # `convert_blocks` may read the input again.
             selector = self.create_selector(schema, notation)
-            select_members = selector.select_members if selector else None
-            return read_ndjson(lambda: pa.BufferReader(body), schema, notation, select_members)
+            return read_ndjson(lambda: pa.BufferReader(body), schema, notation, selector)
 
         if values[0].lstrip().startswith(b"{"):
             with translate_read_errors("JSON"):

@@ -1,20 +1,25 @@
 """Selects the fields of a record that `--field` maps to columns, and skips those that are not columns."""
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import chain, product
 from typing import Any
+
+import msgspec
+import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import make_input_error, quote_value
-from draftmark.ingest.decoding.names import are_names_alike, find_excluded_names, match_columns
-from draftmark.ingest.decoding.ndjson import Members
+from draftmark.ingest.decoding.names import find_excluded_names, match_columns, normalize_name, spell_name
+from draftmark.ingest.decoding.ndjson import Members, parse_uniform_block
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.schema import TableSchema
 
 _STEP_PATTERN = r"(?:[^.\\]|\\[.\\])+"
 _MAX_CACHED_LAYOUT_COUNT = 1024
+_KEY_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 
 def parse_field_options(options: Iterable[str]) -> dict[str, tuple[str, ...]]:
@@ -50,6 +55,9 @@ class FieldSelector:
         self._ignores_unknown = ignores_unknown
         self._notation = notation
         self._root = _PathNode("")
+        self._name_indices = [(form, defaultdict[str, list[str]](list)) for form in (spell_name, normalize_name)]
+        for (form, by_form), column in product(self._name_indices, schema.columns):
+            by_form[form(column.name)].append(column.name)
         self._layouts: dict[tuple[str, ...], tuple[list[int], list[int], list[str]]] = {}
         try:
             self.column_names = match_columns(schema, list(paths))
@@ -60,6 +68,22 @@ class FieldSelector:
             for step in path:
                 node = node.children.setdefault(step, _PathNode(f"{node.prefix}{step}."))
             node.column_names.append(column_name)
+
+    def parse_block(self, block: bytes) -> pa.Table | None:
+        """Arrow can skip unknown keys, unless one of them is another spelling of a column."""
+        if self._root.children:
+            return None
+        try:
+            key_counts = Counter(chain.from_iterable(_KEY_DECODER.decode_lines(block)))
+        except (ValueError, RecursionError):
+            return None
+        for column in self._schema.columns:
+            del key_counts[column.name]
+        if self._classify_keys(tuple(key_counts))[0]:
+            return None
+        if (rows := parse_uniform_block(block, self._schema, ignores_unknown=True)) is not None:
+            self.skipped_counts.update(key_counts)
+        return rows
 
     def select_members(self, members: Members) -> Members:
         keys = tuple([key for key, _ in members])
@@ -80,7 +104,7 @@ class FieldSelector:
         excluded = find_excluded_names(keys, self._schema, self._notation)
         kept_indices, skipped_keys = [], []
         for index, key in enumerate(keys):
-            names = [column.name for column in self._schema.columns if are_names_alike(column.name, key)]
+            names = [name for form, by_form in self._name_indices for name in by_form.get(form(key), ())]
             mapped_names = [name for name in ([key] if key in names else names) if name in self.column_names]
             if key in excluded or (names and not mapped_names):
                 kept_indices.append(index)

@@ -3,9 +3,9 @@
 import codecs
 import json
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import starmap
-from typing import Any
+from typing import Any, Protocol
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -46,18 +46,24 @@ _MAX_DEPTH = 100
 _TINY_NUMBER_PATTERN = r":\s*-?([\d.]+[eE]-0*[1-9]\d\d|0\.0{200})"  # Every number that a double rounds to zero.
 
 
+class MemberSelector(Protocol):
+    def select_members(self, members: Members) -> Members:
+        """Return what replaces the members of one object."""
+
+    def parse_block(self, block: bytes) -> pa.Table | None:
+        """Return the selected members of all lines, or None if they need `select_members`."""
+
+
 def read_ndjson(
-    open_stream: StreamOpener,
-    schema: TableSchema | None,
-    notation: Notation,
-    select_members: Callable[[Members], Members] | None = None,
+    open_stream: StreamOpener, schema: TableSchema | None, notation: Notation, selector: MemberSelector | None = None
 ) -> Iterator[NumberedRows]:
-    """`select_members` replaces the members of each object."""
-    row_count, may_be_uniform = 0, not notation.excluded_names and select_members is None
+    row_count = 0
     for block in _split_blocks(open_stream):
-        rows = _parse_uniform_block(block, schema) if schema is not None and may_be_uniform else None
+        rows = None
+        if schema is not None and not notation.excluded_names:
+            rows = selector.parse_block(block) if selector else parse_uniform_block(block, schema)
         if rows is None:
-            rows = _parse_lines(block, schema, notation, row_count, select_members)
+            rows = _parse_lines(block, schema, notation, row_count, selector)
         yield rows, range(row_count + 1, row_count + rows.num_rows + 1)
         row_count += rows.num_rows
 
@@ -115,7 +121,7 @@ def _get_json_type(column: Column, numeric_type: pa.DataType) -> pa.DataType:
     return pa.bool_() if column.type is ColumnType.BOOLEAN else pa.string()
 
 
-def _parse_uniform_block(block: bytes, schema: TableSchema) -> pa.Table | None:
+def parse_uniform_block(block: bytes, schema: TableSchema, ignores_unknown: bool = False) -> pa.Table | None:
     line_count = block.count(b"\n") + 1
     # Arrow reads a top-level null as a row, or crashes on it, and allocates every column for every row.
     if not block.startswith(b"{") or block.count(b"\n{") + 1 != line_count:
@@ -125,9 +131,9 @@ def _parse_uniform_block(block: bytes, schema: TableSchema) -> pa.Table | None:
     keys = "|".join(re.escape(column.name) for column in schema.columns if column.type is ColumnType.NUMERIC)
     if keys and _has_match(block, rf'({keys}|\\[^"]*)"\s*:\s*-?[\d.]{{16}}'):
         return None
-    rows = _read_json(block, schema, pa.float64())
+    rows = _read_json(block, schema, pa.float64(), ignores_unknown)
     if rows is None and keys:
-        rows = _read_json(block, schema, pa.string())
+        rows = _read_json(block, schema, pa.string(), ignores_unknown)
     if rows is None or rows.num_rows != line_count:
         return None
     has_zero = any(pc.any(pc.equal(values, 0.0)).as_py() for values in rows.columns if values.type == pa.float64())
@@ -138,13 +144,14 @@ def _has_match(block: bytes, pattern: str) -> bool:
     return pc.match_substring_regex(pa.scalar(block), pattern).as_py()
 
 
-def _read_json(block: bytes, schema: TableSchema, numeric_type: pa.DataType) -> pa.Table | None:
+def _read_json(block: bytes, schema: TableSchema, numeric_type: pa.DataType, ignores_unknown: bool) -> pa.Table | None:
+    behavior = "ignore" if ignores_unknown else "error"
     json_schema = pa.schema([(column.name, _get_json_type(column, numeric_type)) for column in schema.columns])
     try:
         return pyarrow.json.read_json(
             pa.BufferReader(block),
             pyarrow.json.ReadOptions(use_threads=False, block_size=len(block) + 1),
-            pyarrow.json.ParseOptions(explicit_schema=json_schema, unexpected_field_behavior="error"),
+            pyarrow.json.ParseOptions(explicit_schema=json_schema, unexpected_field_behavior=behavior),
         )
     except pa.ArrowException:
         return None
@@ -155,7 +162,7 @@ def _parse_lines(
     schema: TableSchema | None,
     notation: Notation,
     row_offset: int,
-    select_members: Callable[[Members], Members] | None,
+    selector: MemberSelector | None,
 ) -> pa.Table:
     """Return every value as text, to be converted as CSV values are."""
     check_slow_step()
@@ -176,8 +183,8 @@ def _parse_lines(
             ) from None
         if not isinstance(members, Members):
             raise make_input_error(f"{row_name} is not a JSON object; expected one object on each line")
-        if select_members:
-            members = select_members(members)
+        if selector:
+            members = selector.select_members(members)
         if keys != (keys := [key for key, _ in members]):
             try:
                 names = _match_keys(keys, schema, notation)
