@@ -46,7 +46,7 @@ def _format_entries(user_names, members_by_group):
 
 
 @contextmanager
-def run_slapd(directory, tls, user_names, members_by_group):
+def run_slapd(directory, tls, user_names, members_by_group, other_entries=""):
     """Like Active Directory, it accepts a DN with an empty password as an anonymous bind. `tls` may be None."""
     (directory / "data").mkdir(parents=True)
     lines = [f"include /etc/ldap/schema/{name}.schema" for name in ("core", "cosine", "inetorgperson", "nis")]
@@ -56,7 +56,7 @@ def run_slapd(directory, tls, user_names, members_by_group):
     lines += ["database mdb", f"suffix {BASE_DN}", f"directory {directory / 'data'}", "maxsize 100000000"]
     lines += ["index objectClass,uid,member,uniqueMember,memberUid eq", "access to attrs=userPassword by * auth"]
     (config := directory / "slapd.conf").write_text("\n".join([*lines, "access to * by * read", ""]))
-    entries = _format_entries(user_names, members_by_group).encode()
+    entries = f"{_format_entries(user_names, members_by_group)}\n{other_entries}".encode()
     subprocess.run(["/usr/sbin/slapadd", "-q", "-f", config], input=entries, check=True)
     ports = allocate_ports(2)
     urls = [f"ldaps://127.0.0.1:{ports[0]}", f"ldap://127.0.0.1:{ports[1]}"]
@@ -105,7 +105,10 @@ class _IssuerHandler(BaseHTTPRequestHandler):
         issuer = self.server
         issuer.request_count += 1
         keys = [
-            jwt.algorithms.RSAAlgorithm.to_jwk(key.public_key(), as_dict=True) | {"kid": key_id}
+            jwt.get_algorithm_by_name(key_id if key_id in ("ES256", "EdDSA") else "RS256").to_jwk(
+                key.public_key(), True
+            )
+            | {"kid": key_id}
             for key_id, key in issuer.keys.items()
         ]
         documents = {"/realm/.well-known/openid-configuration": issuer.discovery, "/realm/keys": {"keys": keys}}

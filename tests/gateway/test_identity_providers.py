@@ -6,6 +6,7 @@ import time
 
 import pytest
 from click.testing import CliRunner
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 
 from draftmark.cli.serve import gateway
 from draftmark.cluster.certificates import issue_certificate
@@ -25,6 +26,22 @@ from tests.gateway.identity_providers import (
 )
 
 GROUPS = {"Analysts": ["ann", "bob"], "others": ["bob"]}
+UNUSUAL_ENTRIES = rf"""dn: cn=Doe\, Jö (*),ou=people,{BASE_DN}
+objectClass: inetOrgPerson
+cn: Doe, Jö (*)
+sn: Doe
+uid: jo.o'doe@example.org
+userPassword: phrase
+
+dn: cn=Équipe,ou=groups,{BASE_DN}
+objectClass: groupOfUniqueNames
+uniqueMember: cn=Doe\, Jö (*),ou=people,{BASE_DN}
+
+dn: cn=posix,ou=groups,{BASE_DN}
+objectClass: posixGroup
+gidNumber: 1
+memberUid: jo.o'doe@example.org
+"""
 
 
 @pytest.fixture(scope="module")
@@ -35,7 +52,7 @@ def tls(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def slapd(tmp_path_factory, tls):
-    with run_slapd(tmp_path_factory.mktemp("slapd"), tls, ["ann", "bob"], GROUPS) as slapd:
+    with run_slapd(tmp_path_factory.mktemp("slapd"), tls, ["ann", "bob"], GROUPS, UNUSUAL_ENTRIES) as slapd:
         yield slapd
 
 
@@ -69,6 +86,11 @@ def test_only_the_right_password_signs_in(slapd, tls, url_name, fields):
         assert verify_password(directory, password=password, may_use_cache=True) is None
     for name in ("", "absent", "a*", "ann)(uid=ann", "ann ", "ann,ou=people", "\\61nn", "a" * 300):
         assert verify_password(directory, name, may_use_cache=True) is None
+
+
+def test_groups_of_a_dn_with_special_characters_are_found(slapd, tls):
+    identity = verify_password(create_directory(slapd.ldaps_url, tls.ca_file), "Jo.O'Doe@example.org", "phrase")
+    assert identity.groups == {"équipe", "posix"}
 
 
 def test_filter_that_finds_several_users_lets_no_one_in(slapd, tls):
@@ -153,6 +175,14 @@ def test_only_a_current_token_of_the_issuer_and_audience_is_accepted(issuer, ver
     later_s = time.time() + 3601
     monkeypatch.setattr(time, "time", lambda: later_s)
     assert_refused(verifier, token)
+
+
+def test_algorithm_must_fit_the_key(issuer, verifier):
+    issuer.keys |= {"ES256": ec.generate_private_key(ec.SECP256R1()), "EdDSA": ed25519.Ed25519PrivateKey.generate()}
+    for name in ("ES256", "EdDSA"):
+        assert asyncio.run(verifier.verify_token(issuer.create_token(key_id=name, algorithm=name))).name == "id-1"
+        assert_refused(verifier, issuer.create_token(issuer.keys["first"], name))
+        assert_refused(verifier, issuer.create_token(issuer.keys[name], "first", name))
 
 
 def test_new_key_is_fetched_and_a_removed_one_is_refused(issuer, verifier):

@@ -117,6 +117,7 @@ def test_released_directory_opens_whole(archive_path, tmp_path):
             crash_values = expectations.get("crash_values")
             check_catalog(url, session, {*TABLE_OPTIONS, CRASH_TABLE_NAME} if crash_values else set(TABLE_OPTIONS))
             check_writes(writer, expectations)
+            writer.run_query("ALTER TABLE settled ADD added_by_writer BIGINT")
             if crash_values:
                 poll_until(lambda: all(path.read_bytes() != content for path, content in manifests.items()))
                 assert session.run_query(CRASH_QUERY, mode="exact")["rows"][0][::3] == crash_values

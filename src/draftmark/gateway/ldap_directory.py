@@ -5,6 +5,7 @@ import hmac
 import logging
 import re
 import secrets
+import socket
 import ssl
 import time
 import unicodedata
@@ -49,6 +50,8 @@ class _VerifyingTls(ldap3.Tls):
         self._context = context
 
     def wrap_socket(self, connection: Any, do_handshake: bool = False) -> None:
+        # Otherwise the first request waits 40 ms for the delayed acknowledgement of the handshake.
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.socket = self._context.wrap_socket(
             connection.socket, server_hostname=connection.server.host, do_handshake_on_connect=do_handshake
         )

@@ -70,9 +70,10 @@ class RoleGraph:
             records = ([self.records[user.name]] if user.mapped_roles is None else []) + self.list_roles(user)
             names = {"restricted", *(record.role for record in records), *(user.mapped_roles or ())}
             settings = dict(setting for record in reversed(records) for setting in record.settings)
+            grants = [record.grants for record in records]
             rights = Rights(
                 next(role for role in reversed(ROLES) if role in names),
-                frozenset().union(*(record.grants for record in records)),
+                grants[0] if len(grants) == 1 else frozenset().union(*grants),  # The same object compares at once.
                 tuple(sorted(settings.items())),
             )
             if len(self._rights) < _MAX_CACHED_RIGHTS_COUNT:
