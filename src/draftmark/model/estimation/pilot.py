@@ -50,6 +50,8 @@ from draftmark.model.estimation.vectors import (
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 
 _PRIOR_ROW_COUNT = 3.0  # The weight of the prior, in rows of the pilot.
+_SUM_WEIGHT = 2.0  # The weight of the variance of SUM in the prior, relative to that of COUNT.
+_MIN_PASS_RATE = 1e-6
 
 # The last row of a cell's `products` has these sums over its pilot, and the others those of the features' products.
 _WEIGHT, _MATCHES, _VALUES, _SUM, _ROW_COUNT = range(5)
@@ -175,6 +177,32 @@ def scan_pilots(
         _move_products(sums, FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1, matrix)
 
 
+@compile_helper
+def _weigh_pass_rate(totals: np.ndarray, feature: int, sum_weight: float) -> float:
+    passing, total = totals[feature, ROWS], totals[1, ROWS]
+    rate = (passing + sum_weight * totals[feature, SUM]) / (total + sum_weight * totals[1, SUM])
+    return min(rate, 1.0) if rate > _MIN_PASS_RATE else _MIN_PASS_RATE
+
+
+@compile_helper
+def _linearize_product(cell: Any, totals: np.ndarray, sum_weight: float, coefficients: np.ndarray) -> None:
+    """Fill the `coefficients` of independent filters, where a row weighs 1 + `sum_weight` * its value.
+
+    The residual of SUM is proportional to the value, so a prediction must be most accurate in rows with large values.
+    """
+    rate = cell.model[ROWS] / cell.range_rows if cell.range_rows else 0.0
+    for feature in range(FIRST_FILTER_FEATURE, cell.feature_count, 2):
+        if 0 < totals[feature, ROWS] < totals[1, ROWS]:
+            coefficients[feature] = _weigh_pass_rate(totals, feature, sum_weight)
+            rate *= coefficients[feature] / _weigh_pass_rate(totals, feature, 0.0)
+    coefficients[0] = rate = min(rate, 1.0)
+    for feature in range(FIRST_FILTER_FEATURE, cell.feature_count, 2):
+        pass_rate = coefficients[feature]
+        if pass_rate > 0:
+            coefficients[feature] = min(rate / pass_rate, 1.0)
+            coefficients[1] -= coefficients[feature] * pass_rate
+
+
 @compile_hot_kernel
 def fill_priors(
     cells: np.ndarray,
@@ -188,21 +216,20 @@ def fill_priors(
 
     `mean` and `magnitude` are the value's in the whole table.
     """
+    has_one_sign = abs(mean) > 0.9 * magnitude
     for index in range(len(cells)):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
-        cell, totals, coefficients = cells[index], feature_totals[index], predictor.coefficients[index]
-        coefficients[0] = rate = cell.model[ROWS] / cell.range_rows if cell.range_rows else 0.0
-        for feature in range(FIRST_FILTER_FEATURE, cell.feature_count, 2):
-            if 0 < totals[feature, ROWS] < totals[1, ROWS]:
-                pass_rate = totals[feature, ROWS] / totals[1, ROWS]
-                coefficients[feature] = min(rate / pass_rate, 1.0)
-                coefficients[1] -= coefficients[feature] * pass_rate
+        cell, totals = cells[index], feature_totals[index]
         summed_rows = cell.model[ROWS] - cell.model[UNSUMMED] + cell.resolved[ROWS]
         value_count, total = cell.model[VALUES] + cell.resolved[VALUES], cell.model[SUM] + cell.resolved[SUM]
         predictor.substitutes[index, 0] = min((value_count + 1) / (summed_rows + 1), 1.0)
         predictor.substitutes[index, 1] = (total + mean) / (summed_rows + 1)
-        scale = abs(total + mean) / (value_count + 1) if abs(mean) > 0.9 * magnitude else magnitude
-        inverse_scales[index] = 1 / max(scale, 1e-3 * magnitude, 1e-300)
+        scale = abs(total + mean) / (value_count + 1) if has_one_sign else magnitude
+        inverse_scales[index] = inverse_scale = 1 / max(scale, 1e-3 * magnitude, 1e-300)
+        sum_weight = 0.0
+        if has_one_sign and cell.feature_count > 1 and totals[1, VALUES] > 0:
+            sum_weight = _SUM_WEIGHT * (totals[1, SUM] / totals[1, VALUES] * inverse_scale) * inverse_scale
+        _linearize_product(cell, totals, sum_weight if abs(sum_weight) < np.inf else 0.0, predictor.coefficients[index])
 
 
 @compile_hot_kernel
