@@ -58,6 +58,14 @@ RESIDUALS = np.dtype(
 SLICE = np.dtype([("cell", np.int32), ("stratum", np.int32), ("window", np.int32)])
 
 
+class Slices(NamedTuple):
+    """The unresolved slices of all sources."""
+
+    windows: np.ndarray  # WINDOW
+    slices: np.ndarray  # SLICE
+    starts: np.ndarray  # [source + 1]: the index of its first slice.
+
+
 class Predictor(NamedTuple):
     coefficients: np.ndarray  # [cell, feature]
     # [cell, (indicator, value)]: what the prediction multiplies in a slice without sums, instead of the row's own.

@@ -3,8 +3,8 @@
 import numpy as np
 
 from draftmark.model.estimation.cell_state import ValueColumn
+from draftmark.model.estimation.compiled_sources import PASSING_STATE, RemainderFilter
 from draftmark.model.estimation.conditions import Conditions
-from draftmark.model.estimation.filters import FILTER, Filters
 from draftmark.model.estimation.grouping import StratumChoice
 from draftmark.model.estimation.packed_columns import MIN_ORDINAL, convert_to_ordinals
 from draftmark.model.estimation.sampled_rows import Operand, evaluate_sample, list_rows
@@ -13,7 +13,7 @@ from draftmark.query_budget import ByteScope
 from draftmark.sql.aggregation import And
 from draftmark.sql.planning.predicate_algebra import has_expressions
 
-_UNKNOWN, _FAILS, _PASSES = range(3)
+_UNKNOWN, _FAILS = range(PASSING_STATE)
 _PROBE_ROW_COUNT = 2000
 _PRIOR_ROW_COUNT = 0.5
 
@@ -42,7 +42,7 @@ class ComputedColumns:
         indices, weights = indices[candidates], weights[candidates]
         ((matches, values),) = evaluate_sample(*arguments, indices, And(conditions.remainder), self._operand)
         prior = _PRIOR_ROW_COUNT * weights.max(initial=1)
-        self._pass_rate = (weights[matches].sum() + prior) / (weights.sum() + 2 * prior)
+        self.remainder = RemainderFilter(self._states, (weights[matches].sum() + prior) / (weights.sum() + 2 * prior))
         shares, values = weights[matches] / (weights[matches].sum() or 1), np.nan_to_num(values)
         self.moments = float(shares @ values), float(shares @ np.abs(values))
 
@@ -51,23 +51,9 @@ class ComputedColumns:
         self._states[indices] = _FAILS
         arguments = self._view, self._index, self._rows, indices
         for matches, values in evaluate_sample(*arguments, self._predicate, self._operand):
-            self._states[passing := indices.take(matches)] = _PASSES
+            self._states[passing := indices.take(matches)] = PASSING_STATE
             if self._operand:
                 self._values[passing] = (convert_to_ordinals(values) ^ MIN_ORDINAL) * ~np.isnan(values)
-
-    def append_filter(self, filters: Filters) -> Filters:
-        column = np.zeros(1, FILTER)
-        column[["address", "width", "first_range", "range_count"]] = (
-            self._states.ctypes.data,
-            1,
-            len(filters.code_ranges),
-            1,
-        )
-        return filters._replace(
-            columns=np.append(filters.columns, column),
-            code_ranges=np.vstack([filters.code_ranges, np.full(2, _PASSES, np.uint64)]),
-            pass_rates=np.append(filters.pass_rates, self._pass_rate),
-        )
 
     def bind_value(self, value: ValueColumn) -> ValueColumn:
         return value._replace(address=self._values.ctypes.data, width=8, offset=MIN_ORDINAL, scale=0.0)

@@ -4,6 +4,7 @@ import numpy as np
 
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.cell_state import HIGH, LOW, SUM, VALUES
+from draftmark.model.estimation.compiled_sources import NO_SOURCES
 from draftmark.model.estimation.intervals import MEAN, VARIANCE, solve_distance
 from draftmark.model.estimation.passes import PassRequest, PassResult, run_pass
 from draftmark.model.estimation.scattered_rows import MatchedRows, sum_rows
@@ -93,7 +94,7 @@ def _bound_deviations(
         max_weighted=np.column_stack([scales, 0 * scales, max_weighted]),
     )
     unpredicted = sum_rows(squares, count_limits, np.outer(distances**2, [0, 1]))
-    request = PassRequest([], _NO_RANGES, cell_count, 0, np.empty(0, np.int64), True, unpredicted=unpredicted)
+    request = PassRequest(NO_SOURCES, _NO_RANGES, cell_count, 0, np.empty(0, np.int64), True, unpredicted=unpredicted)
     variances = run_pass(request, quantile, Effort()).results[:, MEAN, :VARIANCE].T
     errors = np.abs(result.results[:, MEAN, 1:VARIANCE] - means[:, None]).max(1) ** 2 * ~is_complete
     counts = np.array([weight_sums, count_limits[:, VALUES, HIGH], count_limits[:, VALUES, LOW]])

@@ -13,10 +13,9 @@ from draftmark.model.estimation.packed_columns import (
     count_codes_below,
     flip_bits,
 )
-from draftmark.model.estimation.store import StoredBins, StoredSet, StoredSynopsis
-from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.estimation.store import StoredBins
+from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
 from draftmark.sql.aggregation import RangeCondition
-from draftmark.sql.expressions import build_needs_exact_error
 
 MAX_CONTROL_COUNT = 6
 MAX_STEP_COUNT = 32
@@ -51,7 +50,6 @@ class ValueSet(NamedTuple):
 
     ranges: np.ndarray  # int64 [range, (low, high)]
     has_null: bool
-    code_mask: np.ndarray | None = None  # Of a category.
 
 
 class Filters(NamedTuple):
@@ -81,12 +79,8 @@ def convert_ranges(condition: RangeCondition, is_double: bool) -> ValueSet:
     return ValueSet(ranges, condition.matches_null)
 
 
-def convert_mask(code_mask: np.ndarray) -> ValueSet:
-    return ValueSet(_list_code_ranges(code_mask), bool(code_mask[0]), code_mask)
-
-
 @compile_kernel
-def _list_code_ranges(code_mask: np.ndarray) -> np.ndarray:
+def list_code_ranges(code_mask: np.ndarray) -> np.ndarray:
     ranges, count = np.empty((len(code_mask) // 2 + 1, 2), np.int64), 0
     for code in range(1, len(code_mask)):
         if code_mask[code]:
@@ -102,7 +96,7 @@ def _convert_to_number(ordinal: int, is_double: bool) -> Any:
 
 
 @compile_kernel
-def _classify_fine_bins(bins: StoredBins, ranges: np.ndarray, has_null: bool, is_double: bool) -> np.ndarray:
+def classify_fine_bins(bins: StoredBins, ranges: np.ndarray, has_null: bool, is_double: bool) -> np.ndarray:
     """Return [fine bin, (estimated, certain, possible)] passing rows. The estimate interpolates between extremes."""
     counts, first = np.zeros((len(bins.row_counts), 3)), 0
     counts[0] = bins.row_counts[0] * has_null
@@ -129,8 +123,9 @@ def _classify_fine_bins(bins: StoredBins, ranges: np.ndarray, has_null: bool, is
 
 
 @compile_kernel
-def _fill_steps(bins: StoredBins, counts: np.ndarray, encoding: Encoding, level: int, steps: Any) -> bool:
+def fill_level_steps(bins: StoredBins, counts: np.ndarray, encoding: Encoding, level: int, steps: Any) -> bool:
     """Return False if there are too many."""
+    steps.count = 0
     level_bins, class_counts, fine_bin, has_cut = bins.level_bins[level], np.zeros((4, 2)), 0, False
     while fine_bin < len(level_bins):
         coarse_bin, first_occupied, row_count, estimated, certain, possible = (
@@ -166,77 +161,24 @@ def _fill_steps(bins: StoredBins, counts: np.ndarray, encoding: Encoding, level:
     return True
 
 
-@compile_kernel
-def _compile_filter(
-    bins: StoredBins,
-    encoding: Encoding,
-    ranges: np.ndarray,
-    has_null: bool,
-    is_used_level: np.ndarray,
-    first_bin_counts: np.ndarray,
-    level_steps: np.ndarray,
-) -> tuple[np.ndarray, float, float, bool]:
-    """Fill `level_steps`. Return the code ranges, the estimated and certain shares, and whether any row may pass."""
-    counts = _classify_fine_bins(bins, ranges, has_null, encoding.is_double)
-    row_count = bins.row_counts.sum()
-    rate, certain_rate = counts[:, 0].sum() / row_count, counts[:, 1].sum() / row_count
-    for level in range(len(level_steps)):
-        steps = level_steps[level]
-        if is_used_level[level] and not (len(bins.level_bins) and _fill_steps(bins, counts, encoding, level, steps)):
-            steps.count, steps.rows[0], steps.rows[1] = 1, 0, first_bin_counts[level]
-            steps.classes[0], steps.shares[INSIDE], steps.shares[FIRST_CUT] = (
-                INSIDE if certain_rate == 1 else FIRST_CUT,
-                1,
-                rate,
-            )
-    code_ranges, count = np.zeros((len(ranges) + 2, 2), np.uint64), int(has_null)
-    for low, high in ranges:
-        previous, last = count_codes_below(encoding, low, False), count_codes_below(encoding, high, True)
+@compile_helper
+def fill_uniform_steps(bin_count: int, rate: float, is_certain: bool, steps: Any) -> None:
+    """Describe a filter that bins tell nothing about, over the `bin_count` bins of the first column."""
+    steps.count, steps.rows[0], steps.rows[1], steps.classes[0] = 1, 0, bin_count, INSIDE if is_certain else FIRST_CUT
+    steps.shares[OUTSIDE], steps.shares[INSIDE], steps.shares[FIRST_CUT], steps.shares[OTHER_CUT] = 0, 1, rate, 0
+
+
+@compile_callee
+def fill_code_ranges(encoding: Encoding, ranges: np.ndarray, has_null: bool, code_ranges: np.ndarray) -> int:
+    """Return the number of `code_ranges` that it fills, which is positive."""
+    code_ranges[0, 0], code_ranges[0, 1], count = 1 - has_null, 0, int(has_null)  # No code is in the range from 1 to 0.
+    for index in range(len(ranges)):
+        previous, last = (
+            count_codes_below(encoding, ranges[index, 0], False),
+            count_codes_below(encoding, ranges[index, 1], True),
+        )
         if previous < last:
             if count == 0 or code_ranges[count - 1, 1] != previous:
                 code_ranges[count, 0], count = previous + np.uint64(1), count + 1
             code_ranges[count - 1, 1] = last
-    if count == 0:  # No sampled row passes.
-        code_ranges[0, 0], count = 1, 1
-    return code_ranges[:count], rate, certain_rate, counts[:, 2].any()
-
-
-def compile_filters(
-    stored: StoredSynopsis, stored_set: StoredSet, value_sets: dict[str, ValueSet | None], control_count: int
-) -> Filters | None:
-    """Return None if no row passes. A value set of None passes all rows. `value_sets` must outlive the result."""
-    structure = stored.synopsis.structure
-    first_bin_counts = (
-        structure.columns[0].level_bins[:, -1] + np.int64(1) if structure.columns else np.zeros(0, np.int64)
-    )
-    is_used_level = np.zeros(len(first_bin_counts) + 1, np.bool_)
-    is_used_level[stored_set.grids.tiers["bin_level"]] = True
-    columns, steps = np.zeros(len(value_sets), FILTER), np.zeros((control_count, len(first_bin_counts)), STEPS)
-    all_ranges, pass_rates, range_count = [np.empty((0, 2), np.uint64)], np.ones(len(value_sets)), 0
-    for index, (name, values) in enumerate(value_sets.items()):
-        level_steps = steps[index] if index < control_count else np.zeros(0, STEPS)
-        if values is None:
-            level_steps["count"], level_steps["classes"], level_steps["shares"] = 1, INSIDE, 1
-            level_steps["rows"][:, 1] = first_bin_counts[: len(level_steps)]
-            continue
-        if (column := stored_set.rows.columns.get(name)) is None:
-            raise build_needs_exact_error(f'the models do not have the values of column "{name}"')
-        code_ranges, pass_rates[index], certain_rate, may_pass = _compile_filter(
-            stored.bins[name], column.encoding, *values[:2], is_used_level, first_bin_counts, level_steps
-        )
-        is_listed = values.code_mask is None or (name,) in stored.stratum_sets
-        if is_listed and not may_pass:
-            return None
-        if certain_rate < 1 or not is_listed:
-            has_table = values.code_mask is not None and len(code_ranges) > MAX_COMPARED_RANGE_COUNT
-            table_address = values.code_mask.ctypes.data if has_table and values.code_mask is not None else 0
-            columns[index] = (
-                column.codes.ctypes.data,
-                column.codes.itemsize,
-                range_count,
-                len(code_ranges),
-                table_address,
-            )
-            all_ranges.append(code_ranges)
-            range_count += len(code_ranges)
-    return Filters(columns, np.concatenate(all_ranges), steps, pass_rates)
+    return max(count, 1)

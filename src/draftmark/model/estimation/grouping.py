@@ -18,6 +18,7 @@ from draftmark.model.estimation.conditions import Conditions, intersect_ranges
 from draftmark.model.estimation.stratum_choice import choose_strata
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.estimation.time_windows import TimeRanges
+from draftmark.model.jit import compile_kernel
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
 from draftmark.sql.expressions import build_needs_exact_error
 
@@ -43,6 +44,25 @@ def check_group_count(group_count: int, limit: int = MAX_GROUP_COUNT) -> None:
             ErrorCode.LIMIT_EXCEEDED,
             f"the result may have more than {MAX_GROUP_COUNT:,} groups; use coarser groups or narrower filters",
         )
+
+
+@compile_kernel
+def _select_listed(
+    strata: np.ndarray, group_ids: np.ndarray, groups_by_id: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    selected, groups, count = np.empty(len(strata), np.int32), np.empty(len(strata), np.int64), 0
+    for index in range(len(strata)):
+        selected[count], groups[count] = strata[index], groups_by_id[np.uint64(group_ids[index])]
+        count += groups[count] >= 0
+    return selected[:count], groups[:count]
+
+
+@compile_kernel
+def _add_digits(
+    strata: np.ndarray, codes: np.ndarray, code_map: np.ndarray, stride: int, group_ids: np.ndarray
+) -> None:
+    for index in range(len(strata)):
+        group_ids[index] += code_map[np.uint32(codes[np.uint32(strata[index])])] * stride
 
 
 class Grouping:
@@ -96,6 +116,13 @@ class Grouping:
         groups = self.group_ids.searchsorted(group_ids)
         return np.where(np.append(self.group_ids, -1)[groups] == group_ids, groups, -1)
 
+    def select_strata(self, choice: StratumChoice, offset: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return the strata of `choice` whose ids plus `offset` are listed, and their groups."""
+        if self._groups_by_id is not None:
+            return _select_listed(choice.strata, choice.group_ids, self._groups_by_id[offset:])
+        groups = self.find_groups(choice.group_ids + offset)
+        return choice.strata[groups >= 0], groups[groups >= 0]
+
     def get_positions(self, axis: Axis, cells: np.ndarray) -> np.ndarray:
         if axis is self.time_axis:
             return cells % self.time_group_count + 1
@@ -120,8 +147,8 @@ class Grouping:
             group_ids = np.zeros(len(strata), np.int64)
             for name, codes in zip(columns, stored.stratum_codes[columns], strict=True):
                 if name in grouped:
-                    positions = view.get_dictionary(name).code_maps[index].take(codes.take(strata))
-                    group_ids += positions * self.strides[self.axes[name]]
+                    code_map = view.get_dictionary(name).code_maps[index]
+                    _add_digits(strata, codes, code_map, self.strides[self.axes[name]], group_ids)
             open_axes = {axis: axis.count_rows(index, conditions) for axis in axes if axis.name not in columns}
             choice = StratumChoice(index, columns, strata, group_ids, open_axes)
             choices += [choice] if len(strata) and choice.part_count else []

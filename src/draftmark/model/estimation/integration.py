@@ -4,7 +4,7 @@ Each formula is evaluated for a vector of consecutive strata of one tier.
 """
 
 import math
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -22,11 +22,29 @@ from draftmark.model.estimation.cell_state import (
     UNIT_ROUNDOFF,
     UNSUMMED,
     VALUES,
+    Slices,
     ValueColumn,
 )
 from draftmark.model.estimation.filters import FIRST_CUT, INSIDE, MAX_CONTROL_COUNT, OTHER_CUT, OUTSIDE, Filters
+from draftmark.model.estimation.source_table import (
+    Selection,
+    SourceTable,
+    get_filters,
+    get_grids,
+    get_sample,
+    get_selection,
+    get_time_profile,
+    get_value,
+)
 from draftmark.model.estimation.stored_grids import ABSENT, BINS, TOTALS, StoredGrids
-from draftmark.model.estimation.time_windows import INNER, MAX_PIECE_COUNT, TimeRanges, divide_range, fill_window
+from draftmark.model.estimation.time_windows import (
+    INNER,
+    MAX_PIECE_COUNT,
+    TimeRanges,
+    divide_range,
+    fill_window,
+    rank_windows,
+)
 from draftmark.model.estimation.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
@@ -55,13 +73,6 @@ _MODEL_ROWS, _MODEL_VALUES, _MODEL_SUM, _RANGE_ROWS, _READ_ROWS, _OUTPUT_COUNT =
 _SUMS_BYTES, _FEATURES_BYTES, _OUTPUTS_BYTES = (
     VECTOR_BYTES * math.prod(each) for each in (_SUMS_SHAPE, _FEATURES_SHAPE, [_OUTPUT_COUNT])
 )
-
-
-class Selection(NamedTuple):
-    strata: np.ndarray  # int32, ascending
-    groups: np.ndarray  # int64. A cell's index is `group * TimeRanges.group_count + time group`.
-    mean_size: float
-    sample_rate: float
 
 
 @compile_helper
@@ -350,24 +361,25 @@ def _add_outline(window: Any, outputs: np.ndarray, outline: np.ndarray) -> None:
         outline[MODEL_ROWS] += outputs[_MODEL_ROWS]
 
 
-@compile_hot_kernel
-def integrate_grids(
-    grids: StoredGrids,
-    profile: tuple[np.ndarray, np.ndarray],
+@compile_helper
+def _integrate_source(
+    source: Any,
     filters: Filters,
-    value: ValueColumn,
-    selection: Selection,
     ranges: TimeRanges,
-    windows: np.ndarray,
-    slices: np.ndarray,
+    unresolved: Slices,
+    counts: tuple[int, int],
     cells: np.ndarray,
     feature_totals: np.ndarray,
     outlines: np.ndarray,
-) -> int:
-    """Add to `cells` and to `feature_totals` [cell, feature, total]. Return the number of unresolved `slices`.
-
-    If there are `outlines` [cell, OUTLINE_FIELD_COUNT], add only to those.
-    """
+) -> tuple[int, int]:
+    """Return the `counts` of windows and slices after those of `source`."""
+    grids, profile, value, selection = (
+        get_grids(source),
+        get_time_profile(source),
+        get_value(source),
+        get_selection(source),
+    )
+    windows, slices, (window_count, slice_count) = unresolved.windows, unresolved.slices, counts
     features, outputs = allocate_stack(_FEATURES_BYTES), allocate_stack(_OUTPUTS_BYTES)
     scratch = (
         view_array(allocate_stack(_SUMS_BYTES), broadcast(0.0), _SUMS_SHAPE),
@@ -376,7 +388,7 @@ def integrate_grids(
     )
     feature_lanes = view_array(features, 0.0, (_FEATURES_SHAPE[0], _FEATURES_SHAPE[1], LANE_COUNT))
     output_lanes = view_array(outputs, 0.0, (_OUTPUT_COUNT, LANE_COUNT))
-    (strata, groups), window_count, slice_count, has_filter = selection[:2], 0, 0, False
+    (strata, groups), has_filter = selection[:2], False
     is_outline = len(outlines) > 0
     is_unfiltered = selection.sample_rate < 1 and not is_outline  # A complete sample is more exact than rounded sums.
     for index, column in enumerate(filters.columns):
@@ -435,4 +447,25 @@ def integrate_grids(
                     record, slice_count = slices[np.uint64(slice_count)], slice_count + 1
                     record.cell, record.stratum, record.window = cell, stratum, window_count
             window_count += 1
-    return slice_count
+    return window_count, slice_count
+
+
+@compile_hot_kernel
+def integrate_grids(
+    table: SourceTable,
+    ranges: TimeRanges,
+    unresolved: Slices,
+    cells: np.ndarray,
+    feature_totals: np.ndarray,
+    outlines: np.ndarray,
+) -> None:
+    """Add to `cells` and to `feature_totals` [cell, feature, total], and fill `unresolved`.
+
+    If there are `outlines` [cell, OUTLINE_FIELD_COUNT], add only to those.
+    """
+    counts, starts = (np.int64(0), np.int64(0)), unresolved.starts
+    for index, source in enumerate(table.sources):
+        filters = get_filters(table, source)
+        counts = _integrate_source(source, filters, ranges, unresolved, counts, cells, feature_totals, outlines)
+        starts[index + 1] = counts[1]
+        rank_windows(get_sample(source).times, unresolved.slices[starts[index] : counts[1]], unresolved.windows)

@@ -1,6 +1,5 @@
 """One pass: estimates every cell's rows, and the count, sum and mean of one value, from all synopses."""
 
-from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -24,19 +23,18 @@ from draftmark.model.estimation.cell_state import (
     SUM,
     UNSUMMED,
     Predictor,
-    ValueColumn,
+    Slices,
     add_cells,
     create_cells,
 )
-from draftmark.model.estimation.filters import Filters
-from draftmark.model.estimation.integration import Selection, integrate_grids
+from draftmark.model.estimation.compiled_sources import CompiledSources
+from draftmark.model.estimation.integration import integrate_grids
 from draftmark.model.estimation.intervals import MEAN, VARIANCE, bound_cells
 from draftmark.model.estimation.pilot import create_products, fill_priors, fit_predictor, scan_pilots
 from draftmark.model.estimation.residuals import scan_residuals
 from draftmark.model.estimation.shrinkage import choose_estimates
 from draftmark.model.estimation.spans import list_read_rows, plan_reads
-from draftmark.model.estimation.store import StoredSet, StoredSynopsis
-from draftmark.model.estimation.time_windows import MAX_PIECE_COUNT, WINDOW, TimeRanges, rank_windows
+from draftmark.model.estimation.time_windows import MAX_PIECE_COUNT, WINDOW, TimeRanges
 from draftmark.query_budget import charge_bytes, check_budget
 
 _MAX_ROUND_COUNT = 3
@@ -45,22 +43,8 @@ _NO_OUTLINES = np.empty((0, OUTLINE_FIELD_COUNT))
 
 
 @dataclass(frozen=True)
-class Source:
-    """What a pass reads from one synopsis."""
-
-    stored: StoredSynopsis
-    stored_set: StoredSet
-    selection: Selection
-    filters: Filters
-    value: ValueColumn
-    buffers: object  # The owners of the addresses in `filters` and `value` that are not part of the store.
-    # Computes the items of those buffers that are about to be read, from their indices in `stored_set.rows`.
-    fill_buffers: Callable[[np.ndarray], None] | None = None
-
-
-@dataclass(frozen=True)
 class PassRequest:
-    sources: Sequence[Source]
+    compiled: CompiledSources
     ranges: TimeRanges
     cell_count: int
     control_count: int
@@ -81,51 +65,54 @@ class PassResult:
 
 
 class _Scan:
-    """The unresolved slices of a source."""
+    """Integrates the grids of some sources, and then reads the samples of their unresolved slices."""
 
-    def __init__(self, source: Source, windows: np.ndarray, slices: np.ndarray) -> None:
-        self._source, self._sample, self._windows, self._slices = source, source.stored_set.sample, windows, slices
+    def __init__(
+        self,
+        compiled: CompiledSources,
+        ranges: TimeRanges,
+        cells: np.ndarray,
+        feature_totals: np.ndarray,
+        outlines: np.ndarray = _NO_OUTLINES,
+    ) -> None:
+        sources, range_count = compiled.sources, len(ranges.groups)
+        tier_count = sum(len(each.stored.get_stored_set(each.columns).grids.tiers) for each in sources)
+        stratum_count = 0 if len(outlines) else sum(len(each.strata) for each in sources)
+        range_bytes = tier_count * WINDOW.itemsize + stratum_count * SLICE.itemsize
+        charge_bytes(range_count * range_bytes, "the strata of the groups")
+        range_count *= MAX_PIECE_COUNT
+        windows, slices = np.empty(tier_count * range_count, WINDOW), np.empty(stratum_count * range_count, SLICE)
+        self._compiled, self._slices = compiled, Slices(windows, slices, np.zeros(len(sources) + 1, np.int64))
+        integrate_grids(compiled.table, ranges, self._slices, cells, feature_totals, outlines)
 
     def _prepare_reads(self, pilot_levels: np.ndarray, levels: np.ndarray) -> tuple:
         """Return the leading arguments of the kernels that read the sample."""
         check_budget()
-        plan = plan_reads(self._sample, self._windows, self._slices, pilot_levels, levels)
-        if self._source.fill_buffers:
-            self._source.fill_buffers(list_read_rows(self._sample, self._windows, plan))
-        return self._sample, self._source.filters, self._source.value, self._windows, plan
+        table, windows = self._compiled.table, self._slices.windows
+        plan = plan_reads(table, self._slices, pilot_levels, levels)
+        for index, source in enumerate(self._compiled.sources):
+            if source.fill_buffers:
+                source.fill_buffers(list_read_rows(table, windows, plan, index))
+        return table, windows, plan
 
     def add_products(self, pilot_levels: np.ndarray, *arguments: np.ndarray) -> None:
         scan_pilots(*self._prepare_reads(pilot_levels, pilot_levels[:0]), *arguments)
 
     def add_residuals(self, predictor: Predictor, levels: np.ndarray, residuals: np.ndarray) -> None:
-        grid_values = self._source.stored_set.grids.values
-        scan_residuals(*self._prepare_reads(predictor.pilot_levels, levels), predictor, grid_values, residuals)
-
-
-def _integrate_source(
-    source: Source,
-    ranges: TimeRanges,
-    cells: np.ndarray,
-    feature_totals: np.ndarray,
-    outlines: np.ndarray = _NO_OUTLINES,
-) -> _Scan:
-    stored_set, range_count = source.stored_set, MAX_PIECE_COUNT * len(ranges.groups)
-    tier_count, stratum_count = len(stored_set.grids.tiers), len(source.selection.strata)
-    range_bytes = tier_count * WINDOW.itemsize + stratum_count * SLICE.itemsize
-    charge_bytes(len(ranges.groups) * range_bytes, "the strata of the groups")
-    windows, slices = np.empty(tier_count * range_count, WINDOW), np.empty(stratum_count * range_count, SLICE)
-    inputs = stored_set.grids, source.stored.time_profile, source.filters, source.value, source.selection, ranges
-    slice_count = integrate_grids(*inputs, windows, slices, cells, feature_totals, outlines)
-    rank_windows(stored_set.sample.times, slices[:slice_count], windows)
-    return _Scan(source, windows, slices[:slice_count])
+        scan_residuals(*self._prepare_reads(predictor.pilot_levels, levels), predictor, residuals)
 
 
 def outline_cells(request: PassRequest) -> np.ndarray:
     """Return [cell, OUTLINE_FIELD_COUNT], at a fraction of the cost of a pass."""
-    outlines, cells = np.zeros((request.cell_count, OUTLINE_FIELD_COUNT)), create_cells(0)
-    for source in request.sources:
-        _integrate_source(source, request.ranges, cells, np.empty((0, 0, 0)), outlines)
+    outlines = np.zeros((request.cell_count, OUTLINE_FIELD_COUNT))
+    if request.cell_count:
+        _Scan(request.compiled, request.ranges, create_cells(0), np.empty((0, 0, 0)), outlines)
     return outlines
+
+
+def _select_sources(request: PassRequest, is_complete: bool) -> CompiledSources:
+    levels = [source.stored.level for source in request.compiled.sources]
+    return request.compiled.select_sources([index for index, level in enumerate(levels) if (level == 0) == is_complete])
 
 
 def _create_predictor(cell_count: int, feature_count: int, pilot_levels: np.ndarray) -> Predictor:
@@ -134,14 +121,11 @@ def _create_predictor(cell_count: int, feature_count: int, pilot_levels: np.ndar
 
 def _add_complete_sources(request: PassRequest, cells: np.ndarray, feature_totals: np.ndarray) -> None:
     """Resolve the slices of the synopses whose samples have all rows."""
-    if not (sources := [source for source in request.sources if source.stored.level == 0]):
-        return
-    scans = [_integrate_source(source, request.ranges, cells, feature_totals) for source in sources]
+    scan = _Scan(_select_sources(request, is_complete=True), request.ranges, cells, feature_totals)
     feature_totals[:], (cell_count, feature_count, _) = 0, feature_totals.shape
     residuals, levels = np.zeros(cell_count, RESIDUALS), np.zeros(cell_count, np.int64)
     predictor = _create_predictor(cell_count, feature_count, np.full(cell_count, NO_PILOT))
-    for scan in scans:
-        scan.add_residuals(predictor, levels, residuals)
+    scan.add_residuals(predictor, levels, residuals)
     cells["resolved"][:, :NOISE] += residuals["totals"]
     is_exact = cells["resolved"][:, NOISE] == 0
     cells["limits"][:, :SUM] = cells["resolved"][:, :SUM, None]
@@ -151,7 +135,7 @@ def _add_complete_sources(request: PassRequest, cells: np.ndarray, feature_total
 
 
 def _has_representable_variance(request: PassRequest) -> bool:
-    magnitudes = [max(-source.value.min_match, source.value.max_match) for source in request.sources]
+    magnitudes = [max(-source.value.min_match, source.value.max_match) for source in request.compiled.sources]
     if request.unpredicted:
         magnitudes.append((request.unpredicted[0]["extremes"] * [-1, 1]).max(initial=0))
     magnitude = max([0, *magnitudes])
@@ -164,23 +148,23 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ran
     feature_count = FIRST_FILTER_FEATURE + 2 * request.control_count if request.control_count else 1
     charge_bytes(cell_count * (512 + 64 * feature_count), "the cells")
     cells, feature_totals = create_cells(cell_count), np.zeros((cell_count, feature_count, UNSUMMED + 1))
-    _add_complete_sources(request, cells, feature_totals)
+    sampled = _select_sources(request, is_complete=False)
+    if len(sampled.sources) < len(request.compiled.sources):
+        _add_complete_sources(request, cells, feature_totals)
     if request.unpredicted:
         add_cells(cells, request.unpredicted[0])
-    sources = [source for source in request.sources if source.stored.level]
-    scans = [_integrate_source(source, request.ranges, cells, feature_totals) for source in sources]
+    scan = _Scan(sampled, request.ranges, cells, feature_totals)
     levels, pilot_levels = plan_first_round(cells, effort.sampled_row_budget, ranking.is_contender)
     predictor = _create_predictor(cell_count, feature_count, pilot_levels)
     fill_priors(
         cells, feature_totals, request.mean, request.magnitude, predictor, inverse_scales := np.empty(cell_count)
     )
-    if not any(source.filters.columns["range_count"].any() for source in sources):
+    if not np.count_nonzero(sampled.table.columns["range_count"].take(sampled.table.sources["filter_index"], 0)):
         pilot_levels[cells["model"][:, UNSUMMED] * request.has_value == 0] = NO_PILOT
     if len(piloted_cells := np.flatnonzero(pilot_levels != NO_PILOT)):
         products, product_indices = create_products(len(piloted_cells), feature_count), np.full(cell_count, -1)
         product_indices[piloted_cells] = np.arange(len(piloted_cells))
-        for scan in scans:
-            scan.add_products(pilot_levels, inverse_scales, product_indices, products)
+        scan.add_products(pilot_levels, inverse_scales, product_indices, products)
         fit_predictor(cells, products, piloted_cells, predictor)
     residuals = np.zeros(cell_count, RESIDUALS)
     if request.unpredicted:
@@ -189,8 +173,7 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ran
     results = np.zeros((cell_count, MEAN + 1, VARIANCE + 1))
     indices, current_levels, read_row_count = np.arange(cell_count), levels.copy(), 0.0
     for remaining_count in range(_MAX_ROUND_COUNT - 1, -1, -1):
-        for scan in scans:
-            scan.add_residuals(predictor, levels, residuals)
+        scan.add_residuals(predictor, levels, residuals)
         inputs = cells, feature_totals, predictor, residuals, indices, levels
         read_row_count += bound_cells(*inputs, quantile, request.has_value, results)
         ranking = find_contenders(ranking, results)

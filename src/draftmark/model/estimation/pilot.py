@@ -18,8 +18,7 @@ from draftmark.model.estimation.cell_state import (
     ValueColumn,
 )
 from draftmark.model.estimation.cholesky import solve_in_place
-from draftmark.model.estimation.filters import MAX_CONTROL_COUNT, Filters
-from draftmark.model.estimation.sample_layout import ScannedSample
+from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
 from draftmark.model.estimation.sample_reader import (
     BLOCK_BYTES,
     BLOCK_VECTOR_COUNT,
@@ -32,7 +31,8 @@ from draftmark.model.estimation.sample_reader import (
     fill_buffer,
     read_block,
 )
-from draftmark.model.estimation.spans import ReadPlan
+from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_value
+from draftmark.model.estimation.spans import ReadPlan, get_source_reads
 from draftmark.model.estimation.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
@@ -133,25 +133,25 @@ def _add_vectors(
     totals[_ROW_COUNT] += row_count
 
 
-@compile_hot_kernel
-def scan_pilots(
-    sample: ScannedSample,
-    filters: Filters,
-    value: ValueColumn,
+@compile_helper
+def _scan_source(
+    table: SourceTable,
+    source_index: int,
     windows: np.ndarray,
     plan: ReadPlan,
     inverse_scales: np.ndarray,
     product_indices: np.ndarray,
     products: np.ndarray,
 ) -> None:
-    """Add to `products[product_indices[cell]]`. A row weighs as much as it adds to the variances of COUNT and SUM."""
-    (reads, vectors), block, sums = plan, allocate_stack(BLOCK_BYTES), allocate_stack(_PRODUCT_BYTES)
+    source, (reads, vectors, start) = table.sources[source_index], get_source_reads(plan, source_index)
+    sample, filters, value = get_sample(source), get_filters(table, source), get_value(source)
+    block, sums = allocate_stack(BLOCK_BYTES), allocate_stack(_PRODUCT_BYTES)
     scratch = block, allocate_stack(_FEATURE_BYTES), sums
     fill_buffer(sums, _PRODUCT_BYTES // (8 * LANE_COUNT), 0.0)
     # With these coefficients, a height tells both features of a control: in a cut bin, it is the passing share plus 2.
     coefficients = view_array(allocate_stack(_COEFFICIENT_BYTES), 0.0, (2 * MAX_CONTROL_COUNT,))
     coefficients[::2], coefficients[1::2] = 1.0, 2.0
-    start = block_start = block_stop = block_level = 0
+    block_start, block_stop, block_level = start, start, 0
     for index, read in enumerate(reads):
         next_matrix = products[product_indices[reads[min(index + PREFETCH_ITEM_COUNT, len(reads) - 1)].cell]]
         prefetch_item(next_matrix, 0)
@@ -201,6 +201,20 @@ def _linearize_product(cell: Any, totals: np.ndarray, sum_weight: float, coeffic
         if pass_rate > 0:
             coefficients[feature] = min(rate / pass_rate, 1.0)
             coefficients[1] -= coefficients[feature] * pass_rate
+
+
+@compile_hot_kernel
+def scan_pilots(
+    table: SourceTable,
+    windows: np.ndarray,
+    plan: ReadPlan,
+    inverse_scales: np.ndarray,
+    product_indices: np.ndarray,
+    products: np.ndarray,
+) -> None:
+    """Add to `products[product_indices[cell]]`. A row weighs as much as it adds to the variances of COUNT and SUM."""
+    for index in range(len(table.sources)):
+        _scan_source(table, index, windows, plan, inverse_scales, product_indices, products)
 
 
 @compile_hot_kernel

@@ -15,7 +15,6 @@ from draftmark.model.estimation.cell_state import (
     ValueColumn,
 )
 from draftmark.model.estimation.filters import INSIDE, OUTSIDE, Filters
-from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.sample_reader import (
     BLOCK_BYTES,
     BLOCK_VECTOR_COUNT,
@@ -27,7 +26,8 @@ from draftmark.model.estimation.sample_reader import (
     fill_buffer,
     read_block,
 )
-from draftmark.model.estimation.spans import ReadPlan
+from draftmark.model.estimation.source_table import SourceTable, get_filters, get_grids, get_sample, get_value
+from draftmark.model.estimation.spans import ReadPlan, get_source_reads
 from draftmark.model.estimation.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
@@ -166,20 +166,19 @@ def _add_vectors(
     sums.row_count += row_count
 
 
-@compile_hot_kernel
-def scan_residuals(
-    sample: ScannedSample,
-    filters: Filters,
-    value: ValueColumn,
+@compile_helper
+def _scan_source(
+    table: SourceTable,
+    source_index: int,
     windows: np.ndarray,
     plan: ReadPlan,
     predictor: Predictor,
-    grid_values: np.ndarray,
     residuals: np.ndarray,
 ) -> None:
-    """Add the rows of `plan` to `residuals[cell]`."""
-    (reads, vectors), block = plan, allocate_stack(BLOCK_BYTES)
-    start = block_start = block_stop = 0
+    source, block = table.sources[source_index], allocate_stack(BLOCK_BYTES)
+    sample, filters, value = get_sample(source), get_filters(table, source), get_value(source)
+    grid_values, (reads, vectors, start) = get_grids(source).values, get_source_reads(plan, source_index)
+    block_start = block_stop = start
     for index, read in enumerate(reads):
         next_cell = reads[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(reads) - 1))].cell
         prefetch_item(residuals, next_cell)
@@ -209,3 +208,12 @@ def scan_residuals(
             scale, kind = 1 / (FRACTIONS[np.uint64(read.level)] - read.pilot_threshold), np.uint64(1 - window.has_sums)
             _record_max_weights(value, window, grid_values, read.stratum, scale, sums.max_weighted[kind])
             _record_max_errors(filters, window, coefficients, sums.max_errors[kind])
+
+
+@compile_hot_kernel
+def scan_residuals(
+    table: SourceTable, windows: np.ndarray, plan: ReadPlan, predictor: Predictor, residuals: np.ndarray
+) -> None:
+    """Add the rows of `plan` to `residuals[cell]`."""
+    for index in range(len(table.sources)):
+        _scan_source(table, index, windows, plan, predictor, residuals)

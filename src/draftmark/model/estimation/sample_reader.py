@@ -114,14 +114,15 @@ def _add_steps(
     steps: Any, coefficients: tuple[float, float], lane_type: Any, count: int, block: int, target: int
 ) -> None:
     """Add to the buffer `target` the height of each of _CODES, less that of the first step."""
-    for step in range(1, steps.count):
-        limit = steps.codes[step]
-        rise = compute_height(steps, step, coefficients) - compute_height(steps, step - 1, coefficients)
+    for step in range(1, steps.count, 2):  # The ends of ranges make steps in pairs, which share a load and a store.
+        other = min(step + 1, steps.count - 1)
+        limit, other_limit, height = steps.codes[step], steps.codes[other], compute_height(steps, step, coefficients)
+        rise = height - compute_height(steps, step - 1, coefficients)
+        other_rise = compute_height(steps, other, coefficients) - height
         for row in range(0, count * LANE_COUNT, LANE_COUNT):
-            heights = load_vector(target, row, np.float64)
-            store_vector(
-                target, row, select(load_vector(block + _CODES, row, lane_type) > limit, heights + rise, heights)
-            )
+            heights, codes = load_vector(target, row, np.float64), load_vector(block + _CODES, row, lane_type)
+            heights = select(codes > limit, heights + rise, heights)
+            store_vector(target, row, select(codes > other_limit, heights + other_rise, heights))
 
 
 @compile_helper

@@ -8,11 +8,12 @@ import pyarrow as pa
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from draftmark.model.estimation.cell_state import ValueColumn
+from draftmark.model.estimation.compiled_sources import Source, compile_sources
 from draftmark.model.estimation.conditions import Conditions
-from draftmark.model.estimation.filters import Filters, ValueSet, compile_filters, convert_mask
 from draftmark.model.estimation.grouping import StratumChoice
-from draftmark.model.estimation.sample_layout import SampleRows, ScannedSample
+from draftmark.model.estimation.sample_layout import SampleRows
 from draftmark.model.estimation.sample_reader import BLOCK_BYTES, BLOCK_VECTOR_COUNT, PASSES, read_block
+from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_selection, get_value
 from draftmark.model.estimation.spans import (
     VECTOR,
     count_vectors,
@@ -51,15 +52,10 @@ class WeightedRows(NamedTuple):
 
 
 @compile_helper
-def _list_passing_rows(
-    sample: ScannedSample,
-    filters: Filters,
-    value: ValueColumn,
-    vectors: np.ndarray,
-    ends: np.ndarray,
-    indices: np.ndarray,
-) -> int:
+def _list_passing_rows(table: SourceTable, vectors: np.ndarray, ends: np.ndarray, indices: np.ndarray) -> int:
     """Fill `indices` and return their number. `ends[v]` gets the number of those in `vectors[: v + 1]`."""
+    source = table.sources[0]
+    sample, filters, value = get_sample(source), get_filters(table, source), get_value(source)
     block, count = allocate_stack(BLOCK_BYTES), 0
     passes = view_array(block + PASSES, np.uint16(0), (BLOCK_VECTOR_COUNT,))
     for first in range(0, len(vectors), BLOCK_VECTOR_COUNT):
@@ -77,14 +73,9 @@ def _list_passing_rows(
 
 @compile_kernel
 def _list_rows(
-    sample: ScannedSample,
-    filters: Filters,
-    value: ValueColumn,
-    strata: np.ndarray,
-    levels: np.ndarray,
-    start_time: int,
-    end_time: int,
+    table: SourceTable, levels: np.ndarray, start_time: int, end_time: int
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    sample, strata = get_sample(table.sources[0]), get_selection(table.sources[0]).strata
     spans, start_rank, end_rank = [], np.searchsorted(sample.times, start_time), np.searchsorted(sample.times, end_time)
     runs, scales, vector_count = sample.runs, np.zeros(len(strata)), 0
     for index, stratum in enumerate(strata):
@@ -99,7 +90,7 @@ def _list_rows(
     for _, start, stop, first in spans:
         fill_uniform_vectors(start, stop, vectors[first : first + count_vectors(start, stop)])
     indices = np.empty(LANE_COUNT * vector_count, np.int64)
-    indices = indices[: _list_passing_rows(sample, filters, value, vectors, ends, indices)]
+    indices = indices[: _list_passing_rows(table, vectors, ends, indices)]
     weights, first_item = np.empty(len(indices)), 0
     for index, start, stop, first in spans:
         stop_item = ends[first + count_vectors(start, stop) - 1]
@@ -107,23 +98,6 @@ def _list_rows(
             weights[item] = max(FRACTIONS[sample.size_codes[indices[item]]] * scales[index], 1.0)
         first_item = stop_item
     return indices, weights, scales
-
-
-def list_value_sets(
-    view: TableView, choice: StratumChoice, conditions: Conditions, names: list[str]
-) -> dict[str, ValueSet | None] | None:
-    """Return None if no row of the synopsis passes."""
-    stored, value_sets = view.synopses[choice.synopsis_index], dict[str, ValueSet | None].fromkeys(names)
-    for name in names:
-        if name not in stored.column_names:
-            if conditions.excludes_null(name):
-                return None
-        elif name in conditions.numbers:
-            value_sets[name] = conditions.numbers[name]
-        elif name in conditions.code_masks and name not in choice.columns:
-            code_map = view.get_dictionary(name).code_maps[choice.synopsis_index]
-            value_sets[name] = convert_mask(conditions.code_masks[name].take(code_map))
-    return value_sets
 
 
 def list_rows(
@@ -134,10 +108,11 @@ def list_rows(
     Return those that pass the conditions on numbers and categories. The sample of `min_level` is large enough.
     """
     stored, (start, end) = view.synopses[choice.synopsis_index], conditions.time_ranges[[0, -1], [0, 1]].tolist()
-    stored_set = stored.get_stored_set(choice.columns)
-    value_sets = list_value_sets(view, choice, conditions, [*conditions.numbers, *conditions.code_masks])
-    if value_sets is None or (filters := compile_filters(stored, stored_set, value_sets, 0)) is None:
-        return WeightedRows(stored_set.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(choice.strata)))
+    source = Source(
+        choice.synopsis_index, stored, choice.columns, choice.strata, choice.group_ids, conditions, NO_VALUE
+    )
+    if not (compiled := compile_sources(view, [source], [*conditions.numbers, *conditions.code_masks], 0)).sources:
+        return WeightedRows(stored.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(choice.strata)))
     time_share = np.diff(np.interp([start - 1.0, end + 1.0], *stored.time_profile))[0] / stored.row_count
     groups = np.unique(choice.group_ids, return_inverse=True)[1] if choice.group_ids.any() else choice.group_ids
     supplies = np.bincount(groups, stored.stratum_row_counts[choice.columns].take(choice.strata))
@@ -147,9 +122,7 @@ def list_rows(
     octaves = np.maximum(octaves, (min_level - stored.level) // LEVELS_PER_OCTAVE)
     charge_bytes(int(_ROW_BYTES * (supplies / 2.0**octaves).sum()), "the sampled rows")
     levels = stored.level + LEVELS_PER_OCTAVE * octaves.take(groups)
-    return WeightedRows(
-        stored_set.rows, *_list_rows(stored_set.sample, filters, NO_VALUE, choice.strata, levels, start, end)
-    )
+    return WeightedRows(stored.rows, *_list_rows(compiled.table, levels, start, end))
 
 
 def evaluate_listed_rows(

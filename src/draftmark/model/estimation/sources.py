@@ -6,15 +6,15 @@ from collections.abc import Collection, Iterator, Sequence
 import numpy as np
 
 from draftmark.model.estimation.cell_state import ValueColumn
+from draftmark.model.estimation.compiled_sources import Source, compile_sources
 from draftmark.model.estimation.computed_columns import ComputedColumns
 from draftmark.model.estimation.conditions import Conditions
-from draftmark.model.estimation.filters import MAX_CONTROL_COUNT, compile_filters
+from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
-from draftmark.model.estimation.integration import Selection
 from draftmark.model.estimation.operands import check_overflow, describe_operand, guess_moments
 from draftmark.model.estimation.packed_columns import Encoding, PackedColumn
-from draftmark.model.estimation.passes import PassRequest, Source
-from draftmark.model.estimation.sampled_rows import Operand, list_value_sets, require_columns
+from draftmark.model.estimation.passes import PassRequest
+from draftmark.model.estimation.sampled_rows import Operand, require_columns
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.sql.aggregation import RowExpression
 
@@ -24,12 +24,8 @@ def has_bins(stored: StoredSynopsis, name: str) -> bool:
 
 
 def _bind_column(value: ValueColumn, column: PackedColumn) -> ValueColumn:
-    return value._replace(
-        address=column.codes.ctypes.data,
-        width=column.codes.itemsize,
-        offset=column.encoding.offset,
-        scale=1 / column.encoding.divisor if column.encoding.divisor else 0.0,
-    )
+    scale = 1 / column.encoding.divisor if column.encoding.divisor else 0.0
+    return ValueColumn(column.codes.ctypes.data, column.codes.itemsize, column.encoding.offset, scale, *value[4:])
 
 
 def _list_parts(grouping: Grouping, choice: StratumChoice, conditions: Conditions) -> Iterator[tuple[int, Conditions]]:
@@ -43,33 +39,33 @@ def _list_parts(grouping: Grouping, choice: StratumChoice, conditions: Condition
 
 
 def _list_sources(
-    grouping: Grouping, choice: StratumChoice, conditions: Conditions, operand: Operand, names: list[str], count: int
-) -> Iterator[tuple[Source, ComputedColumns | None]]:
-    """Yield a source for each part. The first `count` of the filtered columns `names` are controls."""
+    grouping: Grouping,
+    choice: StratumChoice,
+    conditions: Conditions,
+    operand: Operand,
+    computed: ComputedColumns | None,
+) -> Iterator[Source]:
+    """Yield a source for each part."""
     view, index = grouping.view, choice.synopsis_index
     stored, expression = view.synopses[index], operand if isinstance(operand, RowExpression) else None
-    stored_set, value, column = stored.get_stored_set(choice.columns), None, None
-    computed = ComputedColumns(view, choice, conditions, expression) if expression or conditions.remainder else None
-    if isinstance(operand, str) and (column := stored_set.rows.columns.get(operand)) is None:
+    value, column = None, None
+    if isinstance(operand, str) and (column := stored.rows.columns.get(operand)) is None:
         require_columns(stored, [operand])
-        column = PackedColumn(np.zeros(len(stored_set.rows.ranks), np.uint8), Encoding(0, 0, False, 1.0))
+        column = PackedColumn(np.zeros(len(stored.rows.ranks), np.uint8), Encoding(0, 0, False, 1.0))
+    remainder = computed.remainder if computed and conditions.remainder else None
     for offset, own_conditions in _list_parts(grouping, choice, conditions):
-        strata, groups = choice.strata, grouping.find_groups(choice.group_ids + offset)
-        if groups.min() < 0:
-            strata, groups = strata[groups >= 0], groups[groups >= 0]
-        value_sets = list_value_sets(view, choice, own_conditions, names) if len(strata) else None
-        if value_sets is None or (filters := compile_filters(stored, stored_set, value_sets, count)) is None:
+        strata, groups = grouping.select_strata(choice, offset)
+        if not len(strata):
             continue
         if computed and expression:
             value = value or computed.bind_value(describe_operand(view, index, conditions, expression))
         else:
             value = describe_operand(view, index, own_conditions, operand)
             value = _bind_column(value, column) if column else value
-        check_overflow(view, value)
-        filters = computed.append_filter(filters) if computed and conditions.remainder else filters
-        selection, buffers = Selection(strata, groups, stored.mean_size, stored.sample_rate), (value_sets, column)
         fill_buffers = computed.fill_buffers if computed else None
-        yield Source(stored, stored_set, selection, filters, value, buffers, fill_buffers), computed
+        yield Source(
+            index, stored, choice.columns, strata, groups, own_conditions, value, column, remainder, fill_buffers
+        )
 
 
 def prepare_pass(
@@ -86,15 +82,19 @@ def prepare_pass(
         n for n in names if any(has_bins(view.synopses[c.synopsis_index], n) and n not in c.columns for c in choices)
     ]
     names, control_count = list(dict.fromkeys(controlled + names)), min(len(controlled), MAX_CONTROL_COUNT)
-    pairs = [pair for c in choices for pair in _list_sources(grouping, c, conditions, operand, names, control_count)]
+    all_computed, parts = dict[int, ComputedColumns](), list[Source]()
+    expression = operand if isinstance(operand, RowExpression) else None
+    for choice in choices:
+        if expression or conditions.remainder:
+            all_computed[choice.synopsis_index] = ComputedColumns(view, choice, conditions, expression)
+        parts += _list_sources(grouping, choice, conditions, operand, all_computed.get(choice.synopsis_index))
+    sources = (compiled := compile_sources(view, parts, names, control_count)).sources
+    for source in sources:
+        check_overflow(view, source.value)
     moments = view.get_shared(guess_moments, operand) if isinstance(operand, str) else (0.0, 0.0)
-    if (
-        isinstance(operand, RowExpression)
-        and pairs
-        and (computed := max(pairs, key=lambda p: p[0].stored.row_count)[1])
-    ):
-        moments = computed.moments
-    sources, ranges = [source for source, _ in pairs], grouping.divide_ranges(conditions)
+    if expression and sources:
+        index = max((source.synopsis_index for source in sources), key=lambda index: view.synopses[index].row_count)
+        moments = all_computed[index].moments
     # The table's mean may be far from every value that passes.
     low, high = (
         min([np.inf, *(s.value.min_match for s in sources)]),
@@ -102,8 +102,8 @@ def prepare_pass(
     )
     moments = (min(max(moments[0], low), high), min(moments[1], max(-low, high))) if low <= high else moments
     return PassRequest(
-        sources,
-        ranges,
+        compiled,
+        grouping.divide_ranges(conditions),
         grouping.cell_count,
         control_count,
         np.array(sorted(targets), np.int64),

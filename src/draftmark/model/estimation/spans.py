@@ -4,8 +4,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.estimation.cell_state import SKIPPED
+from draftmark.model.estimation.cell_state import SKIPPED, Slices
 from draftmark.model.estimation.sample_layout import ScannedSample
+from draftmark.model.estimation.source_table import SourceTable, get_sample
 from draftmark.model.estimation.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
@@ -15,7 +16,7 @@ from draftmark.model.estimation.vectors import (
     prefetch_item,
     store_vector,
 )
-from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS
 
 MIXED = -1  # As the state of a vector.
@@ -49,6 +50,14 @@ _MIN_DIVIDED_ROW_COUNT = 256  # In a shorter span, finding the vectors' states c
 class ReadPlan(NamedTuple):
     reads: np.ndarray
     vectors: np.ndarray
+    starts: np.ndarray  # [source + 1, (read, span, vector)]: the indices of its first ones.
+
+
+@compile_helper
+def get_source_reads(plan: ReadPlan, index: int) -> tuple[np.ndarray, np.ndarray, int]:
+    """Return the reads of the source `index`, the vectors up to its last, and the index of its first."""
+    first, stop = plan.starts[index], plan.starts[index + 1]
+    return plan.reads[first[0] : stop[0]], plan.vectors[: stop[2]], first[2]
 
 
 @compile_helper
@@ -152,9 +161,10 @@ def _list_spans(
     levels: np.ndarray,
     reads: np.ndarray,
     spans: np.ndarray,
-) -> tuple[int, int, int]:
-    """Return the numbers of `reads`, of `spans` [span, (start, stop, window, first vector)] and of vectors."""
-    read_count = span_count = vector_count = 0
+    counts: np.ndarray,
+) -> None:
+    """Raise the `counts` of `reads`, of `spans` [span, (start, stop, window, first vector)] and of vectors."""
+    read_count, span_count, vector_count = counts[0], counts[1], counts[2]
     first_runs, run_levels = sample.runs.first_runs, sample.runs.levels
     for index, record in enumerate(slices):
         following = slices[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(slices) - 1))]
@@ -186,22 +196,33 @@ def _list_spans(
             span_count += start < stop
             vector_count += (start < stop) * count_vectors(start, stop)
         read.stop_vector = vector_count
-    return read_count, span_count, vector_count
+    counts[0], counts[1], counts[2] = read_count, span_count, vector_count
+
+
+@compile_helper
+def _count_runs(table: SourceTable, unresolved: Slices) -> int:
+    run_count = 0
+    for index, source in enumerate(table.sources):
+        first_runs = get_sample(source).runs.first_runs
+        for record in unresolved.slices[unresolved.starts[index] : unresolved.starts[index + 1]]:
+            run_count += first_runs[np.uint64(record.stratum + 1)] - first_runs[np.uint64(record.stratum)]
+    return run_count
 
 
 @compile_kernel
-def plan_reads(
-    sample: ScannedSample, windows: np.ndarray, slices: np.ndarray, pilot_levels: np.ndarray, levels: np.ndarray
-) -> ReadPlan:
+def plan_reads(table: SourceTable, unresolved: Slices, pilot_levels: np.ndarray, levels: np.ndarray) -> ReadPlan:
     """List the smallest sample of each slice that includes the one of `levels[cell]`, or without `levels` its pilot."""
-    run_count = 0
-    for record in slices:
-        run_count += sample.runs.first_runs[record.stratum + 1] - sample.runs.first_runs[record.stratum]
-    reads, spans = np.empty(len(slices), READ), np.empty((run_count, 4), np.uint32)
-    read_count, span_count, vector_count = _list_spans(sample, windows, slices, pilot_levels, levels, reads, spans)
-    vectors = np.empty(vector_count + LANE_COUNT, VECTOR)[:vector_count]
-    _fill_all_vectors(sample, windows, spans[:span_count], vectors)
-    return ReadPlan(reads[:read_count], vectors)
+    (windows, slices, first_slices), starts = unresolved, np.zeros((len(table.sources) + 1, 3), np.int64)
+    reads, spans = np.empty(first_slices[-1], READ), np.empty((_count_runs(table, unresolved), 4), np.uint32)
+    for index, source in enumerate(table.sources):
+        own_slices, counts = slices[first_slices[index] : first_slices[index + 1]], starts[index + 1]
+        counts[0], counts[1], counts[2] = starts[index, 0], starts[index, 1], starts[index, 2]
+        _list_spans(get_sample(source), windows, own_slices, pilot_levels, levels, reads, spans, counts)
+    vectors = np.empty(starts[-1, 2] + LANE_COUNT, VECTOR)[: starts[-1, 2]]
+    for index, source in enumerate(table.sources):
+        own_spans = spans[starts[index, 1] : starts[index + 1, 1]]
+        _fill_all_vectors(get_sample(source), windows, own_spans, vectors[: starts[index + 1, 2]])
+    return ReadPlan(reads, vectors, starts)
 
 
 @compile_helper
@@ -211,18 +232,22 @@ def _fill_all_vectors(sample: ScannedSample, windows: np.ndarray, spans: np.ndar
         _fill_vectors(sample, windows[span[2]], np.int64(span[0]), np.int64(span[1]), vectors[span[3] : stop_vector])
 
 
-@compile_kernel
-def list_read_rows(sample: ScannedSample, windows: np.ndarray, plan: ReadPlan) -> np.ndarray:
-    """Return the indices in `SampleRows` of the rows that matter to a scan of `plan`."""
-    indices, count, first = np.empty(LANE_COUNT * len(plan.vectors), np.int64), 0, 0
-    for read in plan.reads:
-        start_rank, end_rank = (
-            windows[read.window].ranks[0],
-            windows[read.window].ranks[windows[read.window].state_count],
-        )
-        for vector in plan.vectors[first : read.stop_vector]:
+def list_read_rows(table: SourceTable, windows: np.ndarray, plan: ReadPlan, index: int) -> np.ndarray:
+    """Return the indices in `SampleRows` of the rows that matter to a scan of the source `index`."""
+    indices = np.empty(LANE_COUNT * (plan.starts[index + 1, 2] - plan.starts[index, 2]), np.int64)
+    return indices[: _fill_read_rows(table, windows, plan, index, indices)]
+
+
+@compile_hot_kernel
+def _fill_read_rows(table: SourceTable, windows: np.ndarray, plan: ReadPlan, index: int, indices: np.ndarray) -> int:
+    sample, (reads, vectors, first) = get_sample(table.sources[index]), get_source_reads(plan, index)
+    count = 0
+    for read in reads:
+        window = windows[read.window]
+        start_rank, end_rank = window.ranks[0], window.ranks[window.state_count]
+        for vector in vectors[first : read.stop_vector]:
             for lane in range(LANE_COUNT):
                 indices[count] = row = get_row_index(sample, vector.position + lane)
                 count += vector.lanes >> lane & 1 and start_rank <= sample.ranks[row] < end_rank
         first = read.stop_vector
-    return indices[:count]
+    return count

@@ -12,7 +12,7 @@ from draftmark.model.synopsis.parts import NO_BINS, Grid, StratumSet, Synopsis
 _GRID = np.dtype(
     [(name, np.int64) for name in ("first_bucket", "bucket_count", "offset", "noise_offset", "moment_count", "height")]
 )
-_TIER = np.dtype(
+TIER = np.dtype(
     [(name, np.int64) for name in ("first_stratum", "stratum_count", "bin_level", "extreme_offset")]
     + [("grids", _GRID, 2)]  # type: ignore[list-item]
 )
@@ -63,7 +63,7 @@ def _fill_prefix_sums(grid: Grid, entry_offsets: np.ndarray | None, sums: np.nda
 
 def store_grids(synopsis: Synopsis, stratum_set: StratumSet, time_range: tuple[int, int]) -> StoredGrids:
     """`time_range` is half-open, and holds all rows."""
-    tiers, edges, layouts, parts = np.zeros(len(stratum_set.tiers), _TIER), [np.empty((0, 2), np.int64)], [], {}
+    tiers, edges, layouts, parts = np.zeros(len(stratum_set.tiers), TIER), [np.empty((0, 2), np.int64)], [], {}
     first_stratum = first_bucket = size = 0
 
     def append_part(part: np.ndarray | None) -> int:

@@ -6,7 +6,7 @@ import numpy as np
 
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
 from draftmark.model.estimation.stored_grids import BINS, TOTALS
-from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.jit import compile_helper
 
 # A control obliges a query to read all sampled rows of its bucket, which does not pay for a small share of it.
 _MIN_CONTROL_SHARE = 0.15
@@ -155,7 +155,7 @@ def fill_window(
     return window.parts[TOTALS].buckets[0] < window.parts[TOTALS].buckets[3]
 
 
-@compile_hot_kernel
+@compile_helper
 def rank_windows(times: np.ndarray, slices: np.ndarray, windows: np.ndarray) -> None:
     """Set the ranks of the windows that `slices` use. `times` are the sample's, in ascending order."""
     previous = -1

@@ -256,12 +256,13 @@ def allocate_stack(typing_context: Any, size_bytes: Any) -> Any:
 
 @_compile_intrinsic
 def view_array(typing_context: Any, address: Any, item: Any, shape: Any) -> Any:
-    """Return the contiguous array at `address` of values of the type of `item`, which may be a vector."""
-    array_type = types.Array(item, len(shape), "C")
+    """Return the contiguous array at `address` of the dtype `item`, or of values like it, such as vectors."""
+    item_type = item.dtype if isinstance(item, types.DTypeSpec) else item
+    array_type = types.Array(item_type, len(shape), "C")
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         array, lengths = context.make_array(array_type)(context, builder), cgutils.unpack_tuple(builder, arguments[2])
-        item_size = _INT64(context.get_abi_sizeof(arguments[1].type))
+        item_size = _INT64(context.get_abi_sizeof(context.get_data_type(item_type)))
         strides = [reduce(builder.mul, lengths[axis + 1 :], item_size) for axis in range(len(lengths))]
         data = builder.inttoptr(arguments[0], array.data.type)
         context.populate_array(array, data=data, shape=lengths, strides=strides, itemsize=item_size, meminfo=None)
