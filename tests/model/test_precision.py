@@ -5,9 +5,11 @@ import pytest
 
 from draftmark.model.estimation.cell_state import ROWS, SUM, UNSUMMED, VALUES, Predictor, create_cells
 from draftmark.model.estimation.intervals import CENTER, MEAN, VARIANCE
-from draftmark.model.estimation.pilot import fill_priors
+from draftmark.model.estimation.priors import fill_priors
 from draftmark.model.estimation.shrinkage import choose_estimates
 from draftmark.model.fitting.sampling import learn_size_function
+from tests.model.model_helpers import draw_zipf, encode_text
+from tests.model.test_misleading_inputs import ROW_COUNT, ModelledTable
 
 QUANTILE = 2.24
 
@@ -44,6 +46,17 @@ def test_rare_nonzero_values_keep_their_sizes():
     values = np.zeros((1, 200_000))
     values[0, :2] = 1000, 3000
     assert learn_size_function(values, 1.0).factors == pytest.approx([200_000 / 4000])
+
+
+def test_few_groups_under_a_key_filter_read_only_the_rows_of_that_key():
+    random = np.random.default_rng(1)
+    columns = {"lane": random.integers(0, 100, ROW_COUNT), "kind": encode_text(draw_zipf(random, 3, ROW_COUNT))}
+    table = ModelledTable.build("settled", columns | {"x": random.random(ROW_COUNT)}, "lane")
+    sql = "SELECT kind, SUM(x) FROM events WHERE lane = 7 AND x > 0.3 GROUP BY kind"
+    table.estimate_statement(sql)
+    sampled_row_count = table.model_set.models[0].sample_rate * ROW_COUNT
+    assert 0 < table.model_set.diagnostics["read_rows"] < 0.05 * sampled_row_count
+    table.assert_each_cell_covers(sql)
 
 
 @pytest.mark.parametrize("sign", [1, -1])

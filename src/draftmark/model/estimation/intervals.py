@@ -55,10 +55,11 @@ def solve_distance(square: float, variance: float, slope: float, curvature: floa
     return distance if leading > 0 and distance < np.inf else np.inf
 
 
-def solve_distances(square: float, variances: np.ndarray, slope: float) -> np.ndarray:
-    """Return `solve_distance` without curvature for each of `variances`."""
-    half = square * slope / 2
-    return half + np.sqrt(half * half + square * variances)
+@compile_hot_kernel
+def add_distances(square: float, variances: np.ndarray, slope: float, totals: np.ndarray) -> None:
+    """Raise each of `totals` to its upper bound."""
+    for index in range(len(totals)):
+        totals[index] += solve_distance(square, variances[index], slope, 0.0)
 
 
 @compile_helper
@@ -149,13 +150,14 @@ def _limit_mean(cell: Any, min_count: float, max_count: float) -> tuple[float, f
 
 
 @compile_helper
-def _bound_unread(cell: Any, substitutes: np.ndarray, has_value: bool, results: Any) -> None:
-    """Without its sample, a cell has only the models' integral and the hard limits."""
+def _bound_unread(cell: Any, sums: Any, substitutes: np.ndarray, has_value: bool, results: Any) -> None:
+    """Without its sample, a cell has only the models' integral, the hard limits and the `sums` of scattered rows."""
     for target in range(SUM + 1 if has_value else VALUES):
-        model = cell.resolved[target] + cell.model[target]
+        model = cell.resolved[target] + cell.model[target] + sums.totals[target]
         model += substitutes[target - VALUES] * cell.model[UNSUMMED] if target != ROWS else 0.0
         rounding = cell.rounding if target == SUM else 0.0
         low, high = cell.limits[target, LOW] - rounding, cell.limits[target, HIGH] + rounding
+        low = low if target == SUM else max(low, sums.matches[target])
         _store_interval(model, np.inf, np.inf, low, high, np.inf, results[target])
     if has_value:
         low, high = _limit_mean(cell, max(cell.limits[VALUES, LOW], 1.0), max(cell.limits[VALUES, HIGH], 1.0))
@@ -214,7 +216,7 @@ def bound_cells(
         cell, sums, results = cells[index], residuals[index], all_results[index]
         coefficients, substitutes = predictor.coefficients[index, : cell.feature_count], predictor.substitutes[index]
         if levels[index] == SKIPPED and cell.demand:
-            _bound_unread(cell, substitutes, has_value, results)
+            _bound_unread(cell, sums, substitutes, has_value, results)
             continue
         row_count += sums.row_count
         unsummed_rows = _sum_predictions(coefficients, feature_totals[index], UNSUMMED)

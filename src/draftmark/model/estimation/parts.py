@@ -13,10 +13,9 @@ from draftmark.model.estimation.passes import PassResult, run_pass
 from draftmark.model.estimation.sampled_rows import Operand
 from draftmark.model.estimation.scattered_rows import DECODED_ROW_COST, scatter_rows, share_row_budget
 from draftmark.model.estimation.sources import has_bins, prepare_pass
+from draftmark.model.estimation.stratum_choice import MAX_FILTERED_PART_COUNT
 from draftmark.model.estimation.table_view import TableView
 from draftmark.sql.aggregation import RowExpression
-
-_MAX_FILTERED_PART_COUNT = 16
 
 
 def _is_scattered(view: TableView, choice: StratumChoice, conditions: Conditions) -> bool:
@@ -31,7 +30,7 @@ def _is_scattered(view: TableView, choice: StratumChoice, conditions: Conditions
     is_alone = not (others or choice.columns or conditions.code_masks or conditions.numbers.keys() - {axis.name})
     is_resolved = is_alone and not conditions.remainder and row_counts.sum() <= stored.row_count
     is_resolved = is_resolved and level >= 0 and bins.level_bins[level, -1] >= bins.level_bins[-1, -1]
-    return choice.part_count > _MAX_FILTERED_PART_COUNT and not is_resolved
+    return choice.part_count > MAX_FILTERED_PART_COUNT and not is_resolved
 
 
 def estimate_cells(

@@ -30,7 +30,8 @@ from draftmark.model.estimation.cell_state import (
 from draftmark.model.estimation.compiled_sources import CompiledSources
 from draftmark.model.estimation.integration import integrate_grids
 from draftmark.model.estimation.intervals import MEAN, VARIANCE, bound_cells
-from draftmark.model.estimation.pilot import create_products, fill_priors, fit_predictor, scan_pilots
+from draftmark.model.estimation.pilot import create_products, scan_pilots
+from draftmark.model.estimation.priors import fill_priors, fit_predictor
 from draftmark.model.estimation.residuals import scan_residuals
 from draftmark.model.estimation.shrinkage import choose_estimates
 from draftmark.model.estimation.spans import list_read_rows, plan_reads

@@ -1,4 +1,4 @@
-"""Chooses each cell's prediction: that of independent filters, corrected by a ridge regression on a pilot.
+"""Sums the products of the features in each cell's pilot, from which `priors` fits its prediction.
 
 The pilot is the sampled rows of the highest levels. It then counts as a census of its own rows, and the other rows are
 a Poisson sample given it. So the estimate is unbiased whatever the regression learns.
@@ -10,14 +10,8 @@ import numpy as np
 
 from draftmark.model.estimation.cell_state import (
     FIRST_FILTER_FEATURE,
-    ROWS,
-    SUM,
-    UNSUMMED,
-    VALUES,
-    Predictor,
     ValueColumn,
 )
-from draftmark.model.estimation.cholesky import solve_in_place
 from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
 from draftmark.model.estimation.sample_reader import (
     BLOCK_BYTES,
@@ -49,12 +43,8 @@ from draftmark.model.estimation.vectors import (
 )
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 
-_PRIOR_ROW_COUNT = 3.0  # The weight of the prior, in rows of the pilot.
-_SUM_WEIGHT = 2.0  # The weight of the variance of SUM in the prior, relative to that of COUNT.
-_MIN_PASS_RATE = 1e-6
-
 # The last row of a cell's `products` has these sums over its pilot, and the others those of the features' products.
-_WEIGHT, _MATCHES, _VALUES, _SUM, _ROW_COUNT = range(5)
+PILOT_WEIGHT, PILOT_MATCHES, PILOT_VALUES, PILOT_SUM, PILOT_ROW_COUNT = range(5)
 _MAX_FEATURE_COUNT = FIRST_FILTER_FEATURE + 2 * MAX_CONTROL_COUNT
 _FEATURE_BYTES = 8 * LANE_COUNT * _MAX_FEATURE_COUNT
 _PRODUCT_BYTES = _FEATURE_BYTES * (_MAX_FEATURE_COUNT + 3) // 2
@@ -62,7 +52,7 @@ _COEFFICIENT_BYTES = 8 * 2 * MAX_CONTROL_COUNT
 
 
 def create_products(cell_count: int, feature_count: int) -> np.ndarray:
-    return np.zeros((cell_count, feature_count + 1, max(feature_count + 1, _ROW_COUNT + 1)))
+    return np.zeros((cell_count, feature_count + 1, max(feature_count + 1, PILOT_ROW_COUNT + 1)))
 
 
 @compile_helper
@@ -130,7 +120,7 @@ def _add_vectors(
         else:  # A constant count removes the loops.
             _add_products(features, 1, weights, select(matches, weights, 0.0), sums)
     add_lane_sums(totals.ctypes.data, (total_weight, total_matches, total_values, total_sum))
-    totals[_ROW_COUNT] += row_count
+    totals[PILOT_ROW_COUNT] += row_count
 
 
 @compile_helper
@@ -177,32 +167,6 @@ def _scan_source(
         _move_products(sums, FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1, matrix)
 
 
-@compile_helper
-def _weigh_pass_rate(totals: np.ndarray, feature: int, sum_weight: float) -> float:
-    passing, total = totals[feature, ROWS], totals[1, ROWS]
-    rate = (passing + sum_weight * totals[feature, SUM]) / (total + sum_weight * totals[1, SUM])
-    return min(rate, 1.0) if rate > _MIN_PASS_RATE else _MIN_PASS_RATE
-
-
-@compile_helper
-def _linearize_product(cell: Any, totals: np.ndarray, sum_weight: float, coefficients: np.ndarray) -> None:
-    """Fill the `coefficients` of independent filters, where a row weighs 1 + `sum_weight` * its value.
-
-    The residual of SUM is proportional to the value, so a prediction must be most accurate in rows with large values.
-    """
-    rate = cell.model[ROWS] / cell.range_rows if cell.range_rows else 0.0
-    for feature in range(FIRST_FILTER_FEATURE, cell.feature_count, 2):
-        if 0 < totals[feature, ROWS] < totals[1, ROWS]:
-            coefficients[feature] = _weigh_pass_rate(totals, feature, sum_weight)
-            rate *= coefficients[feature] / _weigh_pass_rate(totals, feature, 0.0)
-    coefficients[0] = rate = min(rate, 1.0)
-    for feature in range(FIRST_FILTER_FEATURE, cell.feature_count, 2):
-        pass_rate = coefficients[feature]
-        if pass_rate > 0:
-            coefficients[feature] = min(rate / pass_rate, 1.0)
-            coefficients[1] -= coefficients[feature] * pass_rate
-
-
 @compile_hot_kernel
 def scan_pilots(
     table: SourceTable,
@@ -215,52 +179,3 @@ def scan_pilots(
     """Add to `products[product_indices[cell]]`. A row weighs as much as it adds to the variances of COUNT and SUM."""
     for index in range(len(table.sources)):
         _scan_source(table, index, windows, plan, inverse_scales, product_indices, products)
-
-
-@compile_hot_kernel
-def fill_priors(
-    cells: np.ndarray,
-    feature_totals: np.ndarray,
-    mean: float,
-    magnitude: float,
-    predictor: Predictor,
-    inverse_scales: np.ndarray,
-) -> None:
-    """Linearize the product of the filters' pass rates. `inverse_scales` get each cell's inverse typical magnitude.
-
-    `mean` and `magnitude` are the value's in the whole table.
-    """
-    has_one_sign = abs(mean) > 0.9 * magnitude
-    for index in range(len(cells)):
-        prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
-        cell, totals = cells[index], feature_totals[index]
-        summed_rows = cell.model[ROWS] - cell.model[UNSUMMED] + cell.resolved[ROWS]
-        value_count, total = cell.model[VALUES] + cell.resolved[VALUES], cell.model[SUM] + cell.resolved[SUM]
-        predictor.substitutes[index, 0] = min((value_count + 1) / (summed_rows + 1), 1.0)
-        predictor.substitutes[index, 1] = (total + mean) / (summed_rows + 1)
-        scale = abs(total + mean) / (value_count + 1) if has_one_sign else magnitude
-        inverse_scales[index] = inverse_scale = 1 / max(scale, 1e-3 * magnitude, 1e-300)
-        sum_weight = 0.0
-        if has_one_sign and cell.feature_count > 1 and totals[1, VALUES] > 0:
-            sum_weight = _SUM_WEIGHT * (totals[1, SUM] / totals[1, VALUES] * inverse_scale) * inverse_scale
-        _linearize_product(cell, totals, sum_weight if abs(sum_weight) < np.inf else 0.0, predictor.coefficients[index])
-
-
-@compile_hot_kernel
-def fit_predictor(cells: np.ndarray, products: np.ndarray, piloted_cells: np.ndarray, predictor: Predictor) -> None:
-    """It overwrites `products`."""
-    for index, cell in enumerate(piloted_cells):
-        matrix, coefficients, size = products[index], predictor.coefficients[cell], cells[cell].feature_count
-        sums, steps = matrix[-1], matrix[:size, len(matrix) - 1]
-        if not 0 < sums[_WEIGHT] < np.inf:
-            continue
-        for row in range(size):
-            for column in range(size):
-                steps[row] -= matrix[max(row, column), min(row, column)] * coefficients[column]
-            matrix[row, row] += _PRIOR_ROW_COUNT * sums[_WEIGHT] / sums[_ROW_COUNT]
-        solve_in_place(matrix, steps)
-        for row in range(size):
-            coefficients[row] += steps[row]
-        if 2 * cells[cell].model[UNSUMMED] > cells[cell].model[ROWS] + cells[cell].resolved[ROWS]:
-            for item, total in enumerate((sums[_VALUES], sums[_SUM])):
-                predictor.substitutes[cell, item] = (total + predictor.substitutes[cell, item]) / (sums[_MATCHES] + 1)

@@ -8,6 +8,8 @@ from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_kernel
 
+MAX_FILTERED_PART_COUNT = 16  # Up to this many parts, each is a filter on all rows of the strata.
+
 _MAX_SLICE_COUNT = 50_000  # Beyond it, conditions on categories are filters instead of selecting strata.
 _STRATA_PER_DOUBLING = 50  # A group of this many strata costs as much as one stratum of twice the rows.
 _DECIDED_FACTOR = 0.01  # The preference for a set that leaves no filter to the sample.
@@ -32,7 +34,8 @@ def choose_strata(
 ) -> tuple[tuple[str, ...], np.ndarray]:
     """Return the columns of a stratum set of the synopsis `index`, and its ascending int32 strata.
 
-    Prefer the set that leaves the fewest combinations of the categories `grouped`, and then that with the fewest rows.
+    A set leaves a part for each combination of the categories of `grouped` that it lacks. Prefer the set with the
+    fewest rows times parts, among those with at most MAX_FILTERED_PART_COUNT parts or else the fewest parts.
     """
     stored, candidates = view.synopses[index], []
     masks = {
@@ -57,6 +60,6 @@ def choose_strata(
         if not conditions.numbers and masks.keys() <= set(columns):
             cost *= _DECIDED_FACTOR
         part_count = math.prod(size + 1 for name, size in sizes.items() if name not in columns)
-        candidates.append((part_count, cost, columns, strata))
+        candidates.append((max(part_count, MAX_FILTERED_PART_COUNT), cost * part_count, columns, strata))
     _, _, columns, strata = min(candidates, key=lambda candidate: candidate[:2])
     return columns, strata

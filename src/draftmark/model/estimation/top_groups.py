@@ -11,7 +11,7 @@ from draftmark.model.estimation.cell_state import MAX_ROWS, MAX_SUM, MODEL_ROWS,
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.intervals import shrink_miss_rate, solve_distances
+from draftmark.model.estimation.intervals import add_distances, shrink_miss_rate
 from draftmark.model.estimation.operands import can_be_null, choose_operand, describe_operand
 from draftmark.model.estimation.passes import outline_cells
 from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows
@@ -105,7 +105,9 @@ def _bound_totals(
         np.bincount(indices, addends, count),
         np.bincount(indices, addends**2 * (1 - 1 / weights), count),
     )
-    return totals, totals + solve_distances(_compute_joint_quantile(evaluation, top) ** 2, variances, max_weighted)
+    highs = totals.astype(np.float64)  # Without `indices`, bincount returns integers.
+    add_distances(_compute_joint_quantile(evaluation, top) ** 2, variances.astype(np.float64), max_weighted, highs)
+    return totals, highs
 
 
 def _compute_joint_quantile(evaluation: Evaluation, top: TopGroups) -> float:
