@@ -53,7 +53,7 @@ def test_model_subpackages_import_only_lower_ones():
         for name in re.findall(r"from draftmark\.model\.(\w+)", path.read_text())
         if name in subpackages and name != path.parent.name
     }
-    layers = {"simd": 1, "synopsis": 1, "coding": 2, "fitting": 3, "estimation": 4, "warmup": 5}
+    layers = {"synopsis": 1, "coding": 2, "fitting": 3, "estimation": 4, "warmup": 5}
     shared_layer = 0
     assert [edge for edge in edges if layers.get(edge[0], shared_layer) <= layers[edge[1]]] == []
     assert ("estimation", "fitting") not in edges

@@ -6,9 +6,9 @@ import numpy as np
 
 from draftmark.model.estimation.cell_state import HIGH, ROWS, SKIPPED
 from draftmark.model.estimation.intervals import CENTER, LOWER, UPPER, VARIANCE
-from draftmark.model.estimation.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import CODE_SHIFT, MAX_LEVEL, ONE_BITS
+from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 NO_PILOT = MAX_LEVEL + 1
 

@@ -30,8 +30,8 @@ from draftmark.model.estimation.source_table import (
 )
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.estimation.vectors import view_array
 from draftmark.model.jit import compile_callee, compile_kernel
+from draftmark.model.vectors import view_array
 
 PASSING_STATE = 2  # In `RemainderFilter.states`.
 

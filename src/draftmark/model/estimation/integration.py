@@ -45,7 +45,8 @@ from draftmark.model.estimation.time_windows import (
     fill_window,
     rank_windows,
 )
-from draftmark.model.estimation.vectors import (
+from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
     VECTOR_BYTES,
@@ -58,7 +59,6 @@ from draftmark.model.estimation.vectors import (
     select,
     view_array,
 )
-from draftmark.model.jit import compile_helper, compile_hot_kernel
 
 _ROUNDING_SHARE = 2.0**-47  # Of a stratum's sum of magnitudes. It bounds the error of a difference of prefix sums.
 _MAX_EXACT_INTEGER = 2.0**53

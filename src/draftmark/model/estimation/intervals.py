@@ -26,8 +26,8 @@ from draftmark.model.estimation.cell_state import (
     VALUES,
     Predictor,
 )
-from draftmark.model.estimation.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 # All queries share one sample, so their misses are correlated. The stated rate must hold within most single samples.
 MISS_RATE_SAFETY_FACTOR = 2

@@ -27,7 +27,8 @@ from draftmark.model.estimation.sample_reader import (
 )
 from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_value
 from draftmark.model.estimation.spans import ReadPlan, get_source_reads
-from draftmark.model.estimation.vectors import (
+from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
     Vector,
@@ -41,7 +42,6 @@ from draftmark.model.estimation.vectors import (
     store_vector,
     view_array,
 )
-from draftmark.model.jit import compile_helper, compile_hot_kernel
 
 # The last row of a cell's `products` has these sums over its pilot, and the others those of the features' products.
 PILOT_WEIGHT, PILOT_MATCHES, PILOT_VALUES, PILOT_SUM, PILOT_ROW_COUNT = range(5)

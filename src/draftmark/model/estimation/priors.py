@@ -7,8 +7,8 @@ import numpy as np
 from draftmark.model.estimation.cell_state import FIRST_FILTER_FEATURE, ROWS, SUM, UNSUMMED, VALUES, Predictor
 from draftmark.model.estimation.cholesky import solve_in_place
 from draftmark.model.estimation.pilot import PILOT_MATCHES, PILOT_ROW_COUNT, PILOT_SUM, PILOT_VALUES, PILOT_WEIGHT
-from draftmark.model.estimation.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 _PRIOR_ROW_COUNT = 3.0  # The weight of the prior, in rows of the pilot.
 _SUM_WEIGHT = 2.0  # The weight of the variance of SUM in the prior, relative to that of COUNT.

@@ -28,7 +28,9 @@ from draftmark.model.estimation.sample_reader import (
 )
 from draftmark.model.estimation.source_table import SourceTable, get_filters, get_grids, get_sample, get_value
 from draftmark.model.estimation.spans import ReadPlan, get_source_reads
-from draftmark.model.estimation.vectors import (
+from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.synopsis.priorities import FRACTIONS
+from draftmark.model.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
     add_lane_sums,
@@ -39,8 +41,6 @@ from draftmark.model.estimation.vectors import (
     prefetch_item,
     select,
 )
-from draftmark.model.jit import compile_helper, compile_hot_kernel
-from draftmark.model.synopsis.priorities import FRACTIONS
 
 
 @compile_helper

@@ -17,9 +17,9 @@ import pyarrow.compute as pc
 
 from draftmark.model.estimation.packed_columns import PackedColumn, pack_column, pack_dictionary_codes
 from draftmark.model.estimation.sample_order import SampleRuns, divide_into_runs
-from draftmark.model.estimation.vectors import LANE_COUNT
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.synopsis.parts import Synopsis
+from draftmark.model.vectors import LANE_COUNT
 from draftmark.sql.arrays import convert_to_numpy
 
 _MAX_COPIED_ROW_COUNT = 1 << 19  # Of one stratum. Only a query of a short time range reads its later runs.

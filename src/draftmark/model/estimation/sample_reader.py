@@ -12,7 +12,9 @@ from draftmark.model.estimation.filters import INSIDE, MAX_COMPARED_RANGE_COUNT,
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL
 from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.spans import MIXED
-from draftmark.model.estimation.vectors import (
+from draftmark.model.jit import compile_callee, compile_helper
+from draftmark.model.synopsis.priorities import CODE_SHIFT, ONE_BITS
+from draftmark.model.vectors import (
     LANE_COUNT,
     Mask,
     Vector,
@@ -28,8 +30,6 @@ from draftmark.model.estimation.vectors import (
     unpack_mask,
     view_doubles,
 )
-from draftmark.model.jit import compile_callee, compile_helper
-from draftmark.model.synopsis.priorities import CODE_SHIFT, ONE_BITS
 
 BLOCK_VECTOR_COUNT = 32
 BUFFER_BYTES = 8 * LANE_COUNT * BLOCK_VECTOR_COUNT

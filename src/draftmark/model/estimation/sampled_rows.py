@@ -24,9 +24,9 @@ from draftmark.model.estimation.spans import (
 )
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.estimation.vectors import LANE_COUNT, allocate_stack, view_array
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE
+from draftmark.model.vectors import LANE_COUNT, allocate_stack, view_array
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.predicates import collect_columns, match_rows
 from draftmark.sql.aggregation import And, Predicate, RowExpression

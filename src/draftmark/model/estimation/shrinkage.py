@@ -13,8 +13,8 @@ import numpy as np
 from draftmark.model.estimation.cell_state import FIRST_FILTER_FEATURE, ROWS, SUM, UNSUMMED, VALUES, Predictor
 from draftmark.model.estimation.cholesky import solve_in_place, substitute_forward
 from draftmark.model.estimation.intervals import CENTER, LOWER, MEAN, UPPER, VARIANCE
-from draftmark.model.estimation.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 _PRIOR_SPREAD = 0.015  # It weighs as much as one precise cell.
 _UNBINNED_VARIANCE_FACTOR = 10.0  # The squared spread of a cell without any bins exceeds a binned one's by this factor.

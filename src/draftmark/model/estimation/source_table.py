@@ -15,8 +15,8 @@ from draftmark.model.estimation.sample_order import SampleRuns
 from draftmark.model.estimation.store import StoredBins
 from draftmark.model.estimation.stored_grids import TIER, StoredGrids
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.estimation.vectors import view_array
 from draftmark.model.jit import compile_helper
+from draftmark.model.vectors import view_array
 from draftmark.sql.expressions import build_needs_exact_error
 
 _SET_ARRAYS = {

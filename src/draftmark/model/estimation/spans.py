@@ -7,7 +7,9 @@ import numpy as np
 from draftmark.model.estimation.cell_state import SKIPPED, Slices
 from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.source_table import SourceTable, get_sample
-from draftmark.model.estimation.vectors import (
+from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
+from draftmark.model.synopsis.priorities import FRACTIONS
+from draftmark.model.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
     count_lanes,
@@ -16,8 +18,6 @@ from draftmark.model.estimation.vectors import (
     prefetch_item,
     store_vector,
 )
-from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
-from draftmark.model.synopsis.priorities import FRACTIONS
 
 MIXED = -1  # As the state of a vector.
 

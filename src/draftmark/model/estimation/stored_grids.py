@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.estimation.sample_layout import allocate_zeros
-from draftmark.model.estimation.vectors import LANE_COUNT
 from draftmark.model.synopsis.parts import NO_BINS, Grid, StratumSet, Synopsis
+from draftmark.model.vectors import LANE_COUNT
 
 _GRID = np.dtype(
     [(name, np.int64) for name in ("first_bucket", "bucket_count", "offset", "noise_offset", "moment_count", "height")]

@@ -13,9 +13,9 @@ from draftmark.model.fitting.columns import read_arrays, read_measures, read_num
 from draftmark.model.fitting.kernels import RowBlock
 from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.sketches import SketchFolder
-from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.synopsis.parts import NULL_CODE, Moment, Sample, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
+from draftmark.model.vectors import allocate_aligned
 from draftmark.schema import TableSchema
 
 _BLOCK_VALUE_COUNT = 1 << 21

@@ -7,9 +7,9 @@ import numpy as np
 from draftmark.model.fitting import kernels
 from draftmark.model.fitting.plan import Resolution
 from draftmark.model.fitting.time_buckets import unite_buckets
-from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.synopsis.parts import NO_BINS, Grid, Tier
 from draftmark.model.synopsis.structure import Structure
+from draftmark.model.vectors import allocate_aligned
 
 _MAX_FINE_BIN_COUNT = 256
 

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.fitting.vectors import VECTOR_LENGTH, add_vector, lower_vector, raise_vector
+from draftmark.model.fitting.moment_updates import VECTOR_LENGTH, add_vector, lower_vector, raise_vector
 from draftmark.model.jit import compile_hot_kernel, compile_kernel
-from draftmark.model.simd.lanes import prefetch, prefetch_range
+from draftmark.model.vectors import prefetch_item, prefetch_range
 
 _PREFETCH_DISTANCE = 12
 _ROUNDING_MARGIN = 1 + 2.0**-50
@@ -74,14 +74,14 @@ def add_rows(
     for stratum in range(len(offsets) - 1):
         for position in range(offsets[stratum], offsets[stratum + 1]):
             row, upcoming = order[position], np.int64(order[min(position + _PREFETCH_DISTANCE, len(order) - 1)])
-            prefetch(block.buckets, upcoming)
+            prefetch_item(block.buckets, upcoming)
             if length == 1:
                 totals[totals_slots[block.buckets[row]], stratum, 0, 0] += 1
                 for column in range(len(entries)):
                     bins[bins_slots[block.buckets[row]], stratum, entries[column, block.bins[row, column]], 0] += 1
                 continue
             prefetch_range(moments, upcoming * length, (upcoming + 1) * length)
-            prefetch(block.bins, upcoming * len(entries))
+            prefetch_item(block.bins, upcoming * len(entries))
             source, target = row * length, (totals_slots[block.buckets[row]] * totals.shape[1] + stratum) * length
             for index in range(0, length, VECTOR_LENGTH):
                 add_vector(totals, target + index, moments, source + index)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from draftmark.model.jit import compile_hot_kernel
-from draftmark.model.simd.lanes import prefetch
+from draftmark.model.vectors import prefetch_item
 
 _EMPTY = -1
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -42,7 +42,7 @@ def _insert_keys(
     mask, shift = np.uint64(len(slots) - 1), np.uint64(64 - round(np.log2(len(slots))))
     for index in range(start, len(keys)):
         upcoming = keys[min(index + _PREFETCH_DISTANCE, len(keys) - 1)]
-        prefetch(slots, 2 * np.int64(np.uint64(upcoming) * _MULTIPLIER >> shift))
+        prefetch_item(slots, 2 * np.int64(np.uint64(upcoming) * _MULTIPLIER >> shift))
         slot = np.uint64(keys[index]) * _MULTIPLIER >> shift
         while slots[slot, 0] != keys[index] and slots[slot, 0] != _EMPTY:
             slot = (slot + np.uint64(1)) & mask

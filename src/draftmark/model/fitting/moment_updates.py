@@ -5,7 +5,7 @@ from typing import Any
 from llvmlite import ir
 from numba import types
 
-from draftmark.model.simd.lanes import compile_intrinsic
+from draftmark.model.vectors import compile_intrinsic
 
 VECTOR_LENGTH = 4
 _VECTOR = ir.VectorType(ir.DoubleType(), VECTOR_LENGTH)

@@ -4,6 +4,7 @@ Vectors support arithmetic, bitwise and comparison operators, min, max, abs and 
 to the type of the lanes. A comparison gives a mask, which is a vector of booleans. No load or store checks bounds.
 """
 
+import math
 import operator
 from collections.abc import Callable
 from functools import cache, reduce
@@ -27,7 +28,7 @@ Vector = Any
 Mask = Any
 
 _CACHE_LINE_BYTES = 64
-_compile_intrinsic: Any = intrinsic
+compile_intrinsic: Any = intrinsic
 _SCALAR_TYPES = types.Float, types.Integer, types.Boolean
 _INT32, _INT64, _MASK_BITS = ir.IntType(32), ir.IntType(64), ir.IntType(LANE_COUNT)
 
@@ -144,20 +145,20 @@ def _compute_pointer(builder: Any, item_type: Any, address: Any, index: Any) -> 
     return builder.gep(builder.inttoptr(address, item_type.as_pointer()), [index])
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def select(typing_context: Any, mask: Any, if_true: Any, if_false: Any) -> Any:
     """Return `if_true if mask else if_false` in each lane. Two scalars give float64 lanes."""
     result = next((each for each in (if_true, if_false) if isinstance(each, _VectorType)), _DOUBLES)
     return result(_MASK, result, result), lambda _, builder, __, values: builder.select(*values)
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def broadcast(typing_context: Any, value: Any) -> Any:
     result = _VectorType(types.unliteral(value))
     return result(result), lambda _, __, ___, values: values[0]
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def convert_lanes(typing_context: Any, vector: Any, dtype: Any) -> Any:
     """Convert a vector of integers to the NumPy scalar type `dtype`, which is at least as wide."""
 
@@ -170,14 +171,14 @@ def convert_lanes(typing_context: Any, vector: Any, dtype: Any) -> Any:
     return _get_vector_type(dtype)(vector, dtype), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def view_doubles(typing_context: Any, bits: Any) -> Any:
     return _DOUBLES(bits), lambda context, builder, _, values: builder.bitcast(
         values[0], context.get_value_type(_DOUBLES)
     )
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def load_vector(typing_context: Any, address: Any, first: Any, dtype: Any) -> Any:
     """Return the items from `first` on of the array of `dtype` at `address`."""
 
@@ -189,7 +190,7 @@ def load_vector(typing_context: Any, address: Any, first: Any, dtype: Any) -> An
     return _get_vector_type(dtype)(types.int64, types.int64, dtype), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def gather_vector(typing_context: Any, address: Any, indices: Any, dtype: Any) -> Any:
     """Return the items at the unsigned vector `indices` of the array of `dtype` at `address`."""
 
@@ -204,7 +205,7 @@ def gather_vector(typing_context: Any, address: Any, indices: Any, dtype: Any) -
     return _get_vector_type(dtype)(types.int64, indices, dtype), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def store_vector(typing_context: Any, address: Any, first: Any, vector: Any) -> Any:
     """Write the items from `first` on of the array at `address`."""
 
@@ -220,13 +221,13 @@ def _prefetch_line(builder: Any, address: Any) -> None:
     _call_llvm(builder, "prefetch.p0", ir.VoidType(), builder.inttoptr(address, cgutils.voidptr_t), *flags)
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def prefetch(typing_context: Any, address: Any) -> Any:
     """Start loading the cache line at `address`, which may be invalid."""
     return types.void(types.int64), lambda _, builder, __, values: _prefetch_line(builder, values[0])
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def prefetch_item(typing_context: Any, array: Any, index: Any) -> Any:
     """Start loading the item of a contiguous array at the flat `index`, which may be out of bounds."""
 
@@ -242,7 +243,7 @@ def prefetch_item(typing_context: Any, array: Any, index: Any) -> Any:
     return types.void(array, types.int64), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def allocate_stack(typing_context: Any, size_bytes: Any) -> Any:
     """Return the address of uninitialized memory that is aligned for vectors. `size_bytes` is a constant."""
 
@@ -254,7 +255,7 @@ def allocate_stack(typing_context: Any, size_bytes: Any) -> Any:
     return (types.int64(size_bytes), generate_code) if isinstance(size_bytes, types.IntegerLiteral) else None
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def view_array(typing_context: Any, address: Any, item: Any, shape: Any) -> Any:
     """Return the contiguous array at `address` of the dtype `item`, or of values like it, such as vectors."""
     item_type = item.dtype if isinstance(item, types.DTypeSpec) else item
@@ -271,7 +272,7 @@ def view_array(typing_context: Any, address: Any, item: Any, shape: Any) -> Any:
     return array_type(types.int64, item, types.UniTuple(types.int64, len(shape))), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def unpack_mask(typing_context: Any, bits: Any) -> Any:
     return _MASK(types.uint16), lambda context, builder, _, values: builder.bitcast(
         *values, context.get_value_type(_MASK)
@@ -284,7 +285,7 @@ def mask_lanes(count: int) -> Mask:
     return unpack_mask((1 << max(count, 0)) - 1)
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def load_mask(typing_context: Any, address: Any, index: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         bits = builder.load(_compute_pointer(builder, _MASK_BITS, *arguments))
@@ -293,7 +294,7 @@ def load_mask(typing_context: Any, address: Any, index: Any) -> Any:
     return _MASK(types.int64, types.int64), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def store_mask(typing_context: Any, address: Any, index: Any, mask: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         builder.store(builder.bitcast(arguments[2], _MASK_BITS), _compute_pointer(builder, _MASK_BITS, *arguments[:2]))
@@ -301,7 +302,7 @@ def store_mask(typing_context: Any, address: Any, index: Any, mask: Any) -> Any:
     return types.void(types.int64, types.int64, _MASK), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def count_lanes(typing_context: Any, mask: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         bits = builder.zext(builder.bitcast(arguments[0], _MASK_BITS), _INT64)
@@ -310,7 +311,7 @@ def count_lanes(typing_context: Any, mask: Any) -> Any:
     return types.int64(_MASK), generate_code
 
 
-@_compile_intrinsic
+@compile_intrinsic
 def add_lane_sums(typing_context: Any, address: Any, vectors: Any) -> Any:
     """Add the sum of the lanes of each of `vectors` to consecutive float64 at `address`. Their count is a power of 2.
 
@@ -333,3 +334,19 @@ def add_lane_sums(typing_context: Any, address: Any, vectors: Any) -> Any:
         builder.store(builder.fadd(builder.load(pointer, align=8), total), pointer, align=8)
 
     return types.void(types.int64, types.UniTuple(_DOUBLES, len(vectors))), generate_code
+
+
+@compile_helper
+def prefetch_range(doubles: np.ndarray, first: int, stop: int) -> None:
+    """Start loading the items of a float64 array from the flat index `first` to below `stop`."""
+    while first < stop:
+        prefetch_item(doubles, first)
+        first += _CACHE_LINE_BYTES // 8
+    prefetch_item(doubles, stop - 1)
+
+
+def allocate_aligned(shape: tuple[int, ...], dtype: Any = np.float64) -> np.ndarray:
+    """Return zeros that start at a cache line, so that no vector of them spans two."""
+    size_bytes = math.prod(shape) * np.dtype(dtype).itemsize
+    memory = np.zeros(size_bytes + _CACHE_LINE_BYTES, np.uint8)
+    return np.ndarray(shape, dtype, memory, -memory.__array_interface__["data"][0] % _CACHE_LINE_BYTES)

@@ -1,1 +1,0 @@
-"""Compiler settings and numba extensions."""
