@@ -65,7 +65,7 @@ def compile_model_kernels() -> None:
     aggregations = [
         *(Aggregation(And(filters), keys, sums) for keys in ((), (ColumnKey("a"),), (TimeFieldKey("time", "minute"),))),
         Aggregation(And(), (ColumnKey("a"), ColumnKey("b")), sums, TopGroups(0, 1), needs_limits=True),
-        Aggregation(above, (NumericBucketKey("z", 1),), sums),
+        Aggregation(above, (NumericBucketKey("z", 1),), sums, TopGroups(0, 1)),
         Aggregation(Or((above, RangeCondition("y", ((3, None),)))), (ColumnKey("a"),), (*others, expression)),
     ]
     for aggregation in aggregations:
