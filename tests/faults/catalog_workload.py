@@ -102,7 +102,7 @@ class CatalogWorkload:
         await self._run_statement(create, (403,), token)
         await self._change_catalog(f"ALTER USER {user} ROLE writer")
         await self._run_statement(create, token=token)
-        await self._run_statement("DROP TABLE IF EXISTS absent", (403,), token)
+        await self._run_statement("DROP USER IF EXISTS absent", (403,), token)
         await self._change_catalog(f"ALTER USER {user} PASSWORD '{PASSWORD}-2'")
         await self._run_statement(select, (401,), token)
         await self._run_statement(select, token=f"{token}-2")

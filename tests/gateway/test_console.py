@@ -61,6 +61,11 @@ def show_rows(page, columns, rows):
     run_query(page, "SELECT 1")
 
 
+def test_streamed_result_is_limited(page, shipments_table):
+    run_query(page, f"SELECT '{'x' * 4000}' AS padding FROM {shipments_table}")
+    expect(page.locator("body")).to_contain_text("The result exceeds 256 MiB")
+
+
 def test_time_series_has_a_band_and_is_checked_exactly(page, shipments_table):
     sql = f"SELECT date_trunc('hour', t) AS hour, AVG(cost) AS cost FROM {shipments_table}"
     run_query(page, sql + " WHERE lane = 'lane-3' AND weight > 200 GROUP BY 1 ORDER BY 1")

@@ -3,12 +3,14 @@
 import asyncio
 import io
 
+import asyncpg
 import numpy as np
 import psycopg
 import pyarrow as pa
 import pyarrow.csv
 import pytest
 
+import draftmark
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import exports, spools
 from draftmark.gateway.api import QueryRequest
@@ -83,6 +85,22 @@ def test_portal_and_copy_over_postgres(cluster, table):
         with pytest.raises(psycopg.DataError, match="division by zero"):
             connection.execute(f"SELECT 1 / (id - {ROW_COUNT - 1}), * FROM {table} ORDER BY id")
         assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (ROW_COUNT,)
+
+
+def test_suspended_portal_and_python_client(cluster, table):
+    async def fetch_batches():
+        connection = await asyncpg.connect(cluster.gateways[0].postgres_url)
+        async with connection.transaction():
+            cursor = await connection.cursor(f"SELECT id, lane FROM {table}")
+            batches = [await cursor.fetch(row_count) for row_count in (1, 99_999, 140_000, 1)]
+        await connection.close()
+        return batches
+
+    batches = asyncio.run(fetch_batches())
+    assert list(map(len, batches)) == [1, 99_999, 140_000, 0]
+    assert sum(row["id"] for batch in batches for row in batch) == IDS.sum()
+    with draftmark.connect(cluster.gateways[0].http_url, token=cluster.token) as client:
+        assert client.query(f"SELECT * FROM {table}").to_arrow().num_rows == ROW_COUNT
 
 
 def test_error_after_the_first_rows_breaks_the_response(session, table):

@@ -60,7 +60,17 @@ def test_grants_and_owners(cluster, session):
     assert post_query(reader, f"SELECT * FROM {view}").json()["rows"] == [[1]]
     assert_error(post_query(reader, f"INSERT INTO {second} VALUES (2)"), 403, "forbidden", "INSERT")
     assert post_query(reader, f"INSERT INTO {first} SELECT * FROM {view}").json()["command"] == "INSERT 0 1"
-    assert post_query(writer, f"DROP VIEW {view}").status_code == 200
+    assert_error(post_query(writer, f"DROP TABLE {first} CASCADE"), 403, "forbidden", "its creator")
+    assert post_query(writer, f"CREATE TABLE {view}_rows AS SELECT * FROM {view}").status_code == 200
+    assert_error(post_query(other, f"DROP TABLE {view}_rows"), 403, "forbidden", "its creator")
+    assert post_query(other, f"CREATE VIEW {view}_other AS SELECT * FROM {view}_rows").status_code == 200
+    assert_error(post_query(writer, f"DROP TABLE {view}_rows CASCADE"), 403, "forbidden", f"{view}_other")
+    for name, sql in (
+        (other, f"DROP VIEW {view}_other"),
+        (writer, f"DROP TABLE {view}_rows"),
+        (writer, f"DROP VIEW {view}"),
+    ):
+        assert post_query(name, sql).status_code == 200
 
 
 def assert_intervals_hold(session, sql):

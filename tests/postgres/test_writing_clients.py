@@ -2,6 +2,7 @@
 
 import pandas as pd
 import psycopg
+import pytest
 import sqlalchemy
 
 
@@ -52,5 +53,8 @@ def test_statements_of_dbt(cluster):
             connection.execute("COMMIT")
         assert connection.execute(dependencies).fetchall() == [("model_view", "model")]
         assert connection.execute("select count(*), count(*) != 0 from model_view").fetchall() == [(1, True)]
-        connection.execute('drop table if exists "d"."public"."model" cascade')
+        for sql in ("drop table d.public.model cascade", "truncate d.public.model", "delete from d.public.model"):
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="cross-database"):
+                connection.execute(sql)
+        connection.execute(f'drop table if exists "{connection.info.dbname}"."public"."model" cascade')
         assert connection.execute(dependencies).fetchall() == []

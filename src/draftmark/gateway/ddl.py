@@ -57,7 +57,7 @@ _COMMANDS: dict[type, tuple[str, Role]] = {
     RenameTable: ("ALTER TABLE", "writer"),
     SetTableOptions: ("ALTER TABLE", "writer"),
     DropColumn: ("ALTER TABLE", "admin"),
-    DropTable: ("DROP TABLE", "admin"),
+    DropTable: ("DROP TABLE", "writer"),
     CreateView: ("CREATE VIEW", "writer"),
     DropView: ("DROP VIEW", "writer"),
     CreateUser: ("CREATE ROLE", "admin"),
@@ -67,7 +67,7 @@ _COMMANDS: dict[type, tuple[str, Role]] = {
 
 
 def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
-    """Return the command tag and the required role. Only an admin may discard data."""
+    """Return the command tag and the required role. Only an admin may discard data, but for a writer's own tables."""
     if isinstance(statement, ChangeMemberships):
         return f"{statement.command} ROLE", "admin"
     if isinstance(statement, ChangeGrants):
@@ -83,7 +83,7 @@ async def change_catalog(
 ) -> None:
     """Return once `statement` is in effect on every gateway, or raise once the reason for its refusal is.
 
-    The caller has checked the role of `user`. Here it only decides the ownership of views.
+    The caller has checked the role of `user`. Here it only decides the ownership of tables and views.
     """
     try:
         await _commit_statement(catalog, statement, user, time.monotonic() + timeout_s)
@@ -158,6 +158,9 @@ def _plan_table_writes(
     if name in catalog.relations.views:
         raise build_invalid_error(f'"{name}" is a view, not a table')
     if isinstance(statement, DropTable) and existing:
+        if user.role != "admin" and existing.owner_id != derive_owner_id(user):  # Also if it has no recorded owner.
+            message = f'permission denied: only an admin or its creator can drop table "{name}"'
+            raise DraftmarkError(ErrorCode.FORBIDDEN, message)
         return plan_table_drop(existing) | plan_dependent_drops(catalog.relations, name, statement.is_cascading, user)
     if isinstance(statement, DropTable) and statement.if_exists:
         return {}

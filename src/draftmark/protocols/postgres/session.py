@@ -32,6 +32,7 @@ from draftmark.protocols.postgres.statement_checks import MAX_PENDING_COUNT, Pen
 from draftmark.protocols.postgres.statements import Statement, split_statements
 from draftmark.protocols.postgres.transactions import Transaction
 from draftmark.protocols.postgres.types import Oid, ResultColumn
+from draftmark.sql.parsing.postgres_grammar import list_database_names
 from draftmark.sql.parsing.statements import DropUser, is_irreversible
 from draftmark.sql.time_zones import load_time_zone
 from draftmark.table_sizes import count_slice_rows
@@ -423,6 +424,11 @@ class Session:
         self._transaction.check_change(statement.keyword.upper(), needs_commit, bool(portal.is_last))
         if needs_commit and not isinstance(parsed, DropUser):
             self._settings.require_public_schema(statement.keyword.upper())
+            sql = statement.bind_parameters(portal.literals)
+            names = await self._executor.run_sql_work(partial(list_database_names, sql), len(sql))
+            if others := names - {self._backend.database}:
+                message = f'cross-database references are not implemented: "{min(others)}"'
+                raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, message)
         await self._pending_statements.analyze_statements()  # A later analysis would find other tables and columns.
         if needs_commit:
             self._pending_statements.require_no_error(statement.keyword.upper())

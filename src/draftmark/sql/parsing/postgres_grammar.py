@@ -71,6 +71,17 @@ def check_postgres_reading(text: str, tokens: list[Token]) -> None:
             raise DraftmarkError(ErrorCode.SYNTAX_ERROR, f"syntax error: PostgreSQL would read {value[:80]!r}")
 
 
+def list_database_names(text: str) -> set[str]:
+    """Return the databases that qualify the table names of a statement that `check_postgres_reading` has accepted."""
+    names = set()
+    for node_name, field_name, value in _walk_fields(pgparse.parse(text)):
+        if field_name == "catalogname":
+            names.add(value)
+        elif (node_name, field_name) == ("List", "items") and len(value) == 3 and "String" in value[0]:  # In DROP.
+            names.add(value[0]["String"]["sval"])
+    return names
+
+
 def _check_unquoted_text(text: str, tokens: list[Token]) -> None:
     text, quoted = blank_comments(text), [token for token in tokens if token.token_type in QUOTED_TYPES]
     starts, ends = [0, *(token.end + 1 for token in quoted)], [*(token.start for token in quoted), len(text)]

@@ -16,7 +16,11 @@ def inline_distinct_subquery(query: Query) -> Query:
     is_plain &= inner == Query(
         inner.items[:1], inner.source, where=inner.where, is_distinct=True, table_names=inner.table_names
     )
-    if not (is_plain and inner.items and inner.source) or inner.source.queries or type(inner.items[0].node) is not Name:
+    if (
+        not (is_plain and inner.items and inner.source)
+        or not inner.source.table_name
+        or type(inner.items[0].node) is not Name
+    ):
         return query
     column = inner.items[0].node
     null_count = replace(_COUNT_ROWS, filter=Operation("is null", (column,)))

@@ -96,6 +96,7 @@ class AggregateScan:
             key_cases = tuple(
                 tuple(each for case in cases for each in merged.get(case, (case,))) for cases in key_cases
             )
+        assert prerequisites.is_validation or not any(case.mapping for cases in key_cases for case in cases)
         check_limit("the number of CASE branches in GROUP BY", prod(map(len, key_cases)), MAX_BRANCH_COUNT)
         compiler = FilterCompiler(prerequisites, self.rows.has_subqueries)
         measures = tuple([_compile_measure(request, compiler, prerequisites) for request in self.measures])

@@ -149,9 +149,12 @@ class _Planner:
         rows = TableRows(select.where, None if source is self._schemas[0] else source.name, bool(relation.subqueries))
         if select.group_by is None:
             return build_preview_stage(select, rows, get_stored_values(source.columns[0]), max_row_count)
-        if any(map(is_merged_key, select.group_by)):
+        try:
+            stage = build_aggregate_stage(select, rows, is_subquery, self._is_exact)
+        except DraftmarkError as error:
+            if error.code is ErrorCode.INVALID_REQUEST or not any(map(is_merged_key, select.group_by)):
+                raise
             return build_merged_stage(select, lambda inner: self._build_operator(inner, relation, True, 0))
-        stage = build_aggregate_stage(select, rows, is_subquery, self._is_exact)
         assert isinstance(stage.source, AggregateScan)
         if rows.table_name is None:
             self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]

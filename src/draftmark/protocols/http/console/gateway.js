@@ -13,6 +13,24 @@ sessionStorage.setItem(SESSION_KEY, getSessionId());
 
 export const getToken = () => sessionStorage.getItem("token") ?? getElement("token").value.trim();
 
+// A query without LIMIT can stream more rows than a page can hold. Cancelling the body ends that query.
+const MAX_STREAM_BYTES = 256 << 20;
+
+function readText(response) {
+  let sizeBytes = 0;
+  const limit = new TransformStream({
+    transform(chunk, controller) {
+      sizeBytes += chunk.length;
+      if (sizeBytes > MAX_STREAM_BYTES) controller.error(new RangeError());
+      else controller.enqueue(chunk);
+    },
+  });
+  return new Response(response.body.pipeThrough(limit)).text().catch((error) => {
+    if (sizeBytes <= MAX_STREAM_BYTES) throw error;
+    throw new Error(`The result exceeds ${MAX_STREAM_BYTES >> 20} MiB. Add a LIMIT, or export it with COPY.`);
+  });
+}
+
 export async function callGateway(path, body, signal) {
   if (!getToken()) throw new Error("Sign in with the token from cluster.json, or with name:password.");
   const token = new TextEncoder().encode(getToken());
@@ -25,7 +43,7 @@ export async function callGateway(path, body, signal) {
     throw error instanceof TypeError ? new Error("The gateway cannot be reached. A statement other than a query may still take effect.") : error;
   });
   if (response.status === 401) sessionStorage.removeItem("token");
-  const result = JSON.parse(await response.text(), preserveDigits);
+  const result = JSON.parse(await readText(response), preserveDigits);
   if (response.ok) return result;
   const advice = result.error.message.includes("timeout_ms") ? " (in the console, that is Timeout)" : "";
   throw new Error(result.error.message + advice);
