@@ -156,12 +156,11 @@ class ModelCache:
     def _list_files(
         self, manifest: Manifest, view: TableView, records: Sequence[ModelRecord], budget_bytes: float
     ) -> TableFiles:
-        version = view.deletions, view.group_columns, view.coarsening, manifest.shard_generations
+        options = view.group_columns, view.generated_columns, view.coarsening
+        version = view.deletions, options, sorted(manifest.shard_generations.items())
         return TableFiles(
             [record for record in records if record.file and record.rows.row_count],
-            compute_digest(msgspec.msgpack.encode(version, order="sorted"))
-            if all(record.file for record in records)
-            else None,
+            compute_digest(msgspec.msgpack.encode(version)) if all(record.file for record in records) else None,
             view.retention_us,
             budget_bytes,
             planning.MAX_RUN_SHARE * self._context.topology.settings.model_budget_bytes,
