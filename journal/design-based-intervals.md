@@ -1,6 +1,6 @@
 # Intervals from the sample's residuals
 
-It will replace the error model of 0.4.0. The code is `model/estimation`; gateways do not use it yet.
+It replaces the error model of 0.4.0. The code is `model/estimation`.
 [Fitting](synopsis-fitting.md), [coding](synopsis-coding.md), [general SQL](synopsis-general-sql.md) and
 [speed](synopsis-query-speed.md) have their own entries, and [the comparison](synopsis-comparison.md) has the results.
 
@@ -52,7 +52,7 @@ which a row that fails several filters exceeds.
 | **True, from the states of time and bins that the slice's rows can have** | **63.3** | **75.1** |
 | 0, which is not honest: the most that any bound could give | 68.5 | 78.8 |
 
-`tests/synopsis/test_interval_rule.py` computes the exact coverage of the rule for 6,936 populations with two sizes of
+`tests/model/test_interval_rule.py` computes the exact coverage of the rule for 6,936 populations with two sizes of
 residual, of either sign, at rates from 0.001 to 0.9. The lowest is 97.8% at 0.95, and 99.6% at 0.99.
 `test_redraws.py` checks 11 aimed queries over 100 redraws in three states, with and without a budget and early stopping.
 The mean miss rate was 0.4 to 0.6%, and the worst cell missed 6 times. With b = 0, it fails in all three states.

@@ -30,7 +30,7 @@ are two numbers for the whole pass, and a cell's pilot replaces them, but strict
 
 One run each, on a busy 32-core AMD EPYC virtual machine.
 
-**Coverage of single queries.** The 25 statements of `tests/synopsis/test_general_sql.py`, on 400,000 rows, over 100
+**Coverage of single queries.** The 25 statements of `tests/model/test_general_sql.py`, on 400,000 rows, over 100
 redraws in four states: each missed in 0 to 5% of its cells at 0.95, and 1.3% on average.
 
 **The suite,** seed 1, 40 queries a mix, 300,000 to 1M rows, streaming and settled: coverage holds on all 27 tables, with
@@ -64,6 +64,8 @@ narrow query is near 0. I had expected a factor of five.
 247 MB of the query's budget, and 432,000 by lane and hour of the day 2.4 s and 176 MB.
 
 ## The attack corpus
+
+**Replaced** by [the corpus itself on synopses](attack-corpus-on-synopses.md).
 
 `tests/model/conftest.py` collects the corpus a second time against synopses, with the same byte budgets and unchanged
 assertions. Its expected failures pass, except that an unbounded quotient is now refused. These assertions on precision
