@@ -1,7 +1,6 @@
 """Disjunctions, groupings without a stratum set, expressions, distributions and top groups, through SQL."""
 
-from dataclasses import replace
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 
 import msgspec
 import numpy as np
@@ -79,11 +78,19 @@ def generate_table():
     return infer_table(columns, "lane", "carrier")
 
 
-@lru_cache(32)
-def get_table(state, seed=0):
+@cache
+def get_table(state):
     schema, rows = infer_table({"carrier": np.arange(10), "fee": 1 + np.arange(10) / 10})
     fees = SmallTable(msgspec.structs.replace(schema, name="fees"), rows)
-    return LocalTable.build_in_state(state, *generate_table(), fees, seed=seed)
+    return LocalTable.build_in_state(state, *generate_table(), fees)
+
+
+def redraw_table(state, draw):
+    """The states have independent samples."""
+    return get_table(state).redraw(len(STATE_NAMES) * draw + STATE_NAMES.index(state))
+
+
+get_shared_redraw = cache(redraw_table)
 
 
 def measure_narrowest_cell(cells):
@@ -101,10 +108,8 @@ def test_answers_cover_over_redraws_and_large_groups_are_narrow(sql):
     """One sample can miss in a whole query, so each state has several."""
 
     def measure_draw(draw):
-        all_cells = [
-            replace(get_table("settled"), model_set=get_table(state, draw).model_set).list_cells(f"SELECT {sql}")
-            for state in STATE_NAMES
-        ]
+        get_redraw = get_shared_redraw if draw < REDRAW_COUNT else redraw_table
+        all_cells = [get_redraw(state, draw).list_cells(f"SELECT {sql}") for state in STATE_NAMES]
         assert all(measure_narrowest_cell(cells) <= 0.1 for cells in all_cells)
         return np.mean([cell.miss_distance > 0 for cells in all_cells for cell in cells])
 
