@@ -1,5 +1,7 @@
 # One piece per host
 
+**Replaced in part** by [synopsis-schedule.md](synopsis-schedule.md). The shards of a host still report together, but on synopses.
+
 ## Problem
 
 On 1,000 nodes only 82.5% of the cells with 100,000+ rows were within 2%, against a required 90%. A key's pieces may take

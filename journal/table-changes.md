@@ -1,5 +1,7 @@
 # Changing a table that is in use
 
+**Replaced in part** by [synopsis-schedule.md](synopsis-schedule.md): a `DELETE` subtracts its rows instead of retraining.
+
 ## Problem
 
 Three things assumed that a table never changes. `group_columns[0]` routed and sorted the rows. A model set needs all

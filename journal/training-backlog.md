@@ -1,5 +1,7 @@
 # Keeping training ahead of the ingest
 
+**Replaced** by [synopsis-schedule.md](synopsis-schedule.md): each row is binned once, and files are added.
+
 ## The problem
 
 On 50 servers of one core, 1 of 20 first-level jobs extended a window. They took 18 to 111 s, the windows grew to 18, and a

@@ -1,5 +1,7 @@
 # Scheduling training
 
+**Replaced** by [synopsis-schedule.md](synopsis-schedule.md): each row is binned once, and files are added.
+
 ## Problem
 
 Each model adds query cost, and each level of retraining costs CPU and gateway traffic. Training shares processes with

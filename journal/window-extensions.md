@@ -1,5 +1,7 @@
 # Extending windows instead of retraining them
 
+**Replaced** by [synopsis-schedule.md](synopsis-schedule.md): each row is binned once, and files are added.
+
 ## The problem
 
 Every window had its own structure, so each merge trained its rows again. A row was read about 13 times on the way to 60 TB.

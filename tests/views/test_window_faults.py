@@ -115,6 +115,9 @@ def test_rows_are_binned_once_and_a_deletion_bins_only_its_own(tmp_path, monkeyp
     monkeypatch.setattr(training_policy, "WINDOW_ADDITION_LIMITS", ((2, 32 << 20),))
 
     async def scenario(cluster):
+        async def list_digests():
+            return {file.digest for file in (await cluster.read_manifest()).iterate_files()}
+
         await (table := ObservedTable(monkeypatch)).create(cluster)
         for _ in range(7):
             await table.train_batch()
@@ -135,10 +138,15 @@ def test_rows_are_binned_once_and_a_deletion_bins_only_its_own(tmp_path, monkeyp
             assert set(await table.read_sampled_costs()) < set(sampled_costs)
             await table.check_rows(run_sql)
             table.row_counts.clear()
+            earlier_digests = await list_digests()
             for _ in range(2):
                 await run_sql("OPTIMIZE TABLE events")
                 assert table.row_counts == {"binned": remaining_row_count, "sampled": remaining_row_count}
             await table.check_rows(run_sql)
+            assert earlier_digests.isdisjoint(await list_digests())  # The earlier plans have the deleted lanes.
+            await table.train_batch()
+            await run_sql("TRUNCATE events")
+            assert not await list_digests()
 
     run_scenario(tmp_path, scenario)
 

@@ -60,7 +60,8 @@ class RowChange:
             )
             models += [replace(missing, rows=rows) for rows in ranges if rows.row_count]
         if self.replacements and self.deletions != table.deletions:
-            table = replace(table, settled_plan=None)  # The next OPTIMIZE TABLE plans for the remaining rows.
+            # The next OPTIMIZE TABLE plans for the remaining rows.
+            table = replace(table, settled_plan=None, plan=table.plan if models else None)
         if tick := self.retained_tick:
             models = [replace(each, rows=each.rows.trim_start(tick)) for each in models if each.rows.end.tick > tick]
             table = replace(table, retained_tick=tick)

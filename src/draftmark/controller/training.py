@@ -109,8 +109,13 @@ class _RunningJob:
         request = self.request
         if self.job.kind in _PLAN_KINDS:
             sizes = request.table_row_count, len(request.schema.columns), result.window_row_count
-            plan = PlanRecord(result.file, request.rows.end.tick, *sizes, result.max_window_row_count)
-            return replace(table, plan=plan) if self.job.kind is JobKind.PLAN else replace(table, settled_plan=plan)
+            deletion_count = request.schema.deletion_count
+            plan = PlanRecord(result.file, request.rows.end.tick, *sizes, result.max_window_row_count, deletion_count)
+            if self.job.kind is JobKind.PLAN:
+                return replace(table, plan=plan)
+            # After OPTIMIZE TABLE, no file should have a deleted value.
+            has_deleted_values = table.plan and table.plan.deletion_count < deletion_count
+            return replace(table, settled_plan=plan, plan=None if has_deleted_values else table.plan)
         if result.is_plan_expired and table.plan and result.plan and result.plan.digest == table.plan.file.digest:
             return replace(table, plan=replace(table.plan, is_expired=True))
         return table

@@ -125,6 +125,7 @@ class PlanRecord(msgspec.Struct, frozen=True):
     column_count: int
     window_row_count: int  # A window closes at this size.
     max_window_row_count: int
+    deletion_count: int = 0  # The plan's dictionaries can have the values of later deletions.
     is_expired: bool = False  # The event times of a window have left the plan's ranges.
 
 
