@@ -9,11 +9,13 @@ import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from draftmark.backup.batch_records import read_batch_records
 from draftmark.backup.restore import open_backup
 from draftmark.client import connect
 from draftmark.errors import DraftmarkError
+from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin
 from draftmark.storage.backup_location import BackupLocation
 from tests.backup.snapshot import PASSWORD, PERMANENT_KEY, generate_rows
 from tests.backup.test_backup_and_restore import create_events, run_restore
@@ -51,6 +53,25 @@ def test_rows_keys_and_users_are_restored(target_cluster, target, backups, tmp_p
     expected_rows = read_parcels(target, "expected")
     with connect(target_cluster.gateways[0].http_url, f"released_user:{PASSWORD}") as user:
         assert read_parcels(user, "parcels") == expected_rows
+
+
+@pytest.mark.parametrize(
+    ("backups", "source_origin", "stored_digest"),
+    [
+        ("0.3.0", None, "c9a613d2c47f8bcdb8ec35014de1e9ef"),
+        ("0.4.0", None, "138ef4a675dbd1c503b131c8ed360b2b"),
+        ("0.4.0", TableOrigin("a", 1, "b", 2), "9b4ea7cabfba5b2d994d0dadecab6aac"),
+        ("0.4.0", TableOrigin("a", 1, "b", 2), "4015065320007569df445340b753bb32"),  # With has_unrecorded_files.
+    ],
+    indirect=["backups"],
+)
+def test_a_restore_that_version_0_4_0_began_can_resume(backups, source_origin, stored_digest):
+    index = open_backup(BackupLocation.from_text(str(backups / "directory")), ())
+    table = replace(index.tables[0], schema=replace(index.tables[0].schema, origin=source_origin))
+    origin = TableOrigin(table.schema.table_id, index.tick, "", 0, "restore-id", stored_digest)
+    copy = replace(table.schema, name=RESTORING_NAME_PREFIX + "copy", table_id="copy", origin=origin)
+    assert table.can_finish_copy(copy, index.tick)
+    assert not replace(table, files={}).can_finish_copy(copy, index.tick)
 
 
 def test_a_damaged_page_header_leaves_the_cluster_running(target_cluster, target, backups):

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from draftmark.backup.content_digest import list_content_digests
 from draftmark.backup.file_names import INDEX_SUFFIX, RowFile, is_index_name, list_column_digests, parse_backup_tick
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.controller.clock import TickJump
@@ -41,8 +42,11 @@ class TableBackup(msgspec.Struct, frozen=True):
 
     def compute_content_digest(self, tick: int) -> str:
         """The result for the `tick` of one backup is the same in a later one that has only added files."""
+        return self._list_content_digests(tick)[0]
+
+    def _list_content_digests(self, tick: int) -> list[str]:
         names = sorted(name for name in self.files if (parse_backup_tick(name) or 0) <= tick)
-        return compute_checksum(msgspec.json.encode([self.schema, names, self.unfinished_batches]))
+        return list_content_digests(self.schema, names, self.unfinished_batches)
 
     def can_finish_copy(self, copy: TableSchema, tick: int) -> bool:
         """Return whether `copy` is an unfinished restore that can resume from this backup, which is at `tick`."""
@@ -51,7 +55,7 @@ class TableBackup(msgspec.Struct, frozen=True):
             return False
         if not origin.content_digest:
             return origin.tick == tick
-        return origin.tick <= tick and origin.content_digest == self.compute_content_digest(origin.tick)
+        return origin.tick <= tick and origin.content_digest in self._list_content_digests(origin.tick)
 
 
 class BackupIndex(msgspec.Struct, frozen=True):
