@@ -70,6 +70,7 @@ def measure_steps(
             synopsis = run_step("window: sample", files.attach_deltas, synopsis, deltas, shared, level)
         return run_step(f"{kind}: file", files.encode_file, synopsis, shared, report_format.is_delta, 0, settings)
 
+    list(read_rows(ticks[0][0]))  # It loads the kernels.
     run_step("(reading once)", lambda: [sum(map(len, read_rows(*group))) for group in by_reporter])
     pilot = pilots.Pilot(schema, settings)
     for seed, group in enumerate(by_reporter):
@@ -93,9 +94,16 @@ def measure_steps(
 @click.option("--hosts", "host_count", default=3, help="It decides the detail of the reports.")
 @click.option("--reporters", "reporter_count", default=3)
 @click.option("--tick-rows", "tick_row_count", default=200_000)
-@click.option("--window-rows", "window_row_count", default=2_400_000, help="The table has eight times as many.")
+@click.option("--window-rows", "window_row_count", default=2_400_000)
+@click.option("--table-rows", "table_row_count", default=20_000_000, help="It decides the plan and the sampling rate.")
 def main(
-    generator_name: str, seed: int, host_count: int, reporter_count: int, tick_row_count: int, window_row_count: int
+    generator_name: str,
+    seed: int,
+    host_count: int,
+    reporter_count: int,
+    tick_row_count: int,
+    window_row_count: int,
+    table_row_count: int,
 ) -> None:
     warm_up_fitting()
     generator = create_generator(generator_name, seed, window_row_count, "arrival")
@@ -110,7 +118,7 @@ def main(
             ]
             for start in range(0, window_row_count - tick_row_count + 1, tick_row_count)
         ]
-        meter = measure_steps(generator, ticks, 8 * window_row_count, host_count)
+        meter = measure_steps(generator, ticks, table_row_count, host_count)
     row_count = len(ticks) * reporter_count * part_row_count
     click.echo(f"{'step':16} {'ns a row':>10} {'ms in all':>10} {'% of raw':>10}")
     for name, cpu_s in meter.cpu_s.items():

@@ -48,7 +48,9 @@ def attach_deltas(report: Synopsis, deltas: Iterable[EncodedFile], shared: Share
     empty = fit_synopsis(report.schema, replace(shared.plan, stratum_sets=shared.plan.stratum_sets[:1]), [], level)
     synopses = chain([empty], (thin_sample(each.decode_synopsis(), level) for each in deltas))
     no_sets = (StratumSet((), ()),)
-    return attach_sample(report, merge_synopses(replace(each, stratum_sets=no_sets) for each in synopses))
+    return attach_sample(
+        report, merge_synopses(replace(each, stratum_sets=no_sets, sketch_sets=()) for each in synopses)
+    )
 
 
 def add_files(

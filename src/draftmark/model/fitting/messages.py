@@ -40,7 +40,8 @@ def share_plan(plan: Plan, pilot: pa.Table, counts: Synopsis) -> SharedPlan:
     schema = counts.schema
     coarse_sets = tuple(replace(each, tiers=()) for each in plan.stratum_sets if each.columns)
     table = replace(plan.stratum_sets[0], tiers=(), default=Resolution(has_sums=True))
-    probe = fit_synopsis(schema, replace(plan, structure=NO_STRUCTURE, stratum_sets=(table, *coarse_sets)), [pilot], 0)
+    probe_plan = replace(plan, structure=NO_STRUCTURE, stratum_sets=(table, *coarse_sets), sketches=())
+    probe = fit_synopsis(schema, probe_plan, [pilot], 0)
     statistics = merge_synopses([probe, replace(counts, sample=clear_sample(counts.sample))])
     statistics = replace(statistics, structure=plan.structure, dictionaries=plan.dictionaries)
     reference = create_reference(statistics, {each.columns: [each.list_codes()] for each in plan.stratum_sets})

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.folding import fit_synopsis
@@ -16,6 +17,7 @@ from draftmark.model.fitting.planning import choose_pilot_rate, create_counting_
 from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
 from draftmark.model.fitting.resolutions import Budget
 from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.synopsis.parts import Synopsis, Tier
 from draftmark.schema import TableSchema
 from draftmark.table_sizes import measure_decoded_table
 
@@ -86,22 +88,33 @@ class Pilot:
         self.rows = pa.concat_tables([self.rows, pa.ipc.open_stream(report.rows, options=_READ_OPTIONS).read_all()])
         self.counts = add_reports(self.counts, [report.counts], self._initial, _COUNTS_FORMAT, self._settings)
 
+    def estimate_counts(self) -> Synopsis:
+        """Return `counts` with the totals that all rows are expected to have."""
+        factor = self.read_row_count / max(self.counts.row_count, 1)
+
+        @np.errstate(over="ignore")
+        def scale_tier(tier: Tier) -> Tier:
+            return replace(tier, totals=replace(tier.totals, values=tier.totals.values * factor))
+
+        sets = tuple(replace(each, tiers=tuple(map(scale_tier, each.tiers))) for each in self.counts.stratum_sets)
+        return replace(self.counts, row_count=self.read_row_count, stratum_sets=sets)
+
 
 def create_plan_file(pilot: Pilot, scope: PlanScope, previous: Plan | None, settings: FittingSettings) -> PlanFile:
     """The plan keeps the structure of `previous` if that still fits. It never sees the draw of a file's sample."""
-    rows, counts, schema = pilot.rows.combine_chunks(), pilot.counts, pilot.counts.schema
-    table_row_count, is_streaming = max(scope.table_row_count, pilot.read_row_count, 1), not scope.settled_window_count
+    rows, counts, schema = pilot.rows.combine_chunks(), pilot.estimate_counts(), pilot.counts.schema
+    table_row_count, is_streaming = max(scope.table_row_count, counts.row_count, 1), not scope.settled_window_count
     counting_plan = create_counting_plan(schema, rows, settings, is_streaming, previous)
     window_row_count = policy.choose_window_row_count(table_row_count, scope.reporter_count, settings)
 
     def create_shared_plan() -> SharedPlan:
         if not is_streaming:
-            budget = _choose_settled_budget(schema, pilot.read_row_count, scope, settings)
+            budget = _choose_settled_budget(schema, counts.row_count, scope, settings)
             return policy.create_shared_plan(counting_plan, rows, counts, budget, table_row_count, settings)
         sizes = table_row_count, window_row_count, scope.host_count, scope.reporter_count
         budget = policy.choose_streaming_budget(schema, *sizes, settings)
         budget = budget._replace(
-            duration=budget.duration * table_row_count / max(pilot.read_row_count, 1),
+            duration=budget.duration * table_row_count / max(counts.row_count, 1),
             min_known_row_count=budget.min_known_row_count * counts.row_count / table_row_count,
         )
         shared = policy.create_shared_plan(counting_plan, rows, counts, budget, 2 * table_row_count, settings)
