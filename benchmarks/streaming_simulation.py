@@ -1,8 +1,8 @@
-"""Streams a generator's rows through simulated hosts, with the product's policy and byte formats. No row is stored.
+"""Streams a generator's rows through simulated hosts, with the steps of the nodes' jobs. No row is stored.
 
-Rows reach the reporters in small batches in turn, as under the placement `arrival`. Jobs take no simulated time. The
-three hosts that hold a window's delta files also hold its file: each attaches the sample to a copy of the merged
-report, so the sample is not copied again. The windows of one plan run in parallel processes.
+Rows reach the reporters in small batches in turn, as under the placement `arrival`. Jobs take no simulated time. On
+many hosts, the three that hold a window's delta files each attach the sample to a copy of the merged report, so the
+sample is not copied again. The windows of one plan run in parallel processes.
 """
 
 import multiprocessing
@@ -16,14 +16,13 @@ import numpy as np
 import xxhash
 
 from draftmark.bench.simulated_cluster import group_delta_shards
-from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis, encode_synopsis
-from draftmark.model.fitting import policy
+from draftmark.model.coding.synopsis_format import decode_synopsis
+from draftmark.model.fitting import files, pilots, policy
 from draftmark.model.fitting.coarsening import thin_sample
-from draftmark.model.fitting.folding import fit_synopsis
-from draftmark.model.fitting.merging import attach_sample, merge_synopses
-from draftmark.model.fitting.messages import decode_plan, encode_plan
-from draftmark.model.fitting.planning import choose_pilot_rate, create_counting_plan, create_delta_plan
-from draftmark.model.synopsis.priorities import MAX_LEVEL
+from draftmark.model.fitting.limits import choose_file_limits
+from draftmark.model.fitting.merging import merge_synopses
+from draftmark.model.fitting.messages import decode_plan
+from draftmark.model.fitting.reports import ReportFormat, add_reports, fit_report
 
 _MAX_TICK_ROW_COUNT = 4_000_000  # 2M rows/s for 2 s.
 _MIN_TICK_COUNT = 100
@@ -60,81 +59,92 @@ class _Simulation:
     def derive_seed(self, *labels):
         return xxhash.xxh3_64_intdigest(repr(labels).encode(), self.seed)
 
-    def read_rows(self, rows, reporter):
+    def read_rows(self, rows, reporter, rate=1.0):
+        """Yield the row count of each chunk of a reporter's `rows`, and a uniform sample of it."""
         batch_starts = np.arange(rows.start // _BATCH_ROW_COUNT, -(-rows.stop // _BATCH_ROW_COUNT))
         batch_starts = batch_starts[batch_starts % self.reporter_count == reporter] * _BATCH_ROW_COUNT
-        for first in range(0, len(batch_starts), _CHUNK_BATCH_COUNT):
+        random, batch_count = np.random.default_rng(self.derive_seed(rows, reporter)), int(_CHUNK_BATCH_COUNT / rate)
+        for first in range(0, len(batch_starts), batch_count):
             with self.measure_cpu("generator"):
-                indices = (batch_starts[first : first + _CHUNK_BATCH_COUNT, None] + np.arange(_BATCH_ROW_COUNT)).ravel()
-                chunk = self.generator.generate_rows(indices[(indices >= rows.start) & (indices < rows.stop)])
-            yield chunk
+                indices = (batch_starts[first : first + batch_count, None] + np.arange(_BATCH_ROW_COUNT)).ravel()
+                indices = indices[(indices >= rows.start) & (indices < rows.stop)]
+                chunk = self.generator.generate_rows(
+                    indices[random.random(len(indices)) < rate] if rate < 1 else indices
+                )
+            yield len(indices), chunk
 
-    def replace_plan(self, row_count, counts):
+    def replace_plan(self, row_count):
         """Plan for the rows after the first `row_count`, and return the plan's file and the rows of a window."""
-        schema, settings, random = self.schema, self.settings, np.random.default_rng(self.derive_seed(row_count))
-        pilot_count = int(choose_pilot_rate(schema, row_count, settings) * row_count)
-        pilot = self.generator.generate_rows(np.sort(random.choice(row_count, pilot_count, replace=False)))
-        window_row_count = policy.choose_window_row_count(row_count, self.reporter_count, settings)
-        window_row_count += -window_row_count % self.tick_row_count
-        budget = policy.choose_streaming_budget(
-            schema, row_count, window_row_count, self.host_count, self.reporter_count, settings
-        )
+        schema, settings = self.schema, self.settings
         with self.measure_cpu("planning"):
-            counting_plan = create_counting_plan(schema, pilot, settings, True, self.shared and self.shared.plan)
-            counts = counts or fit_synopsis(schema, counting_plan, [pilot])
-            data = encode_plan(policy.create_shared_plan(counting_plan, pilot, counts, budget, 2 * row_count, settings))
+            pilot, rate = pilots.Pilot(schema, settings), pilots.choose_counted_rate(schema, row_count, settings)
+            for reporter in range(self.reporter_count):
+                chunks, seed = self.read_rows(range(row_count), reporter, rate), self.derive_seed(row_count, reporter)
+                pilot.add_report(report := pilots.fit_pilot_report(schema, row_count, chunks, seed, settings))
+                self.costs["traffic", "pilots"] += len(report)
+            scope = pilots.PlanScope(row_count, self.host_count, self.reporter_count)
+            data, window_row_count, _ = pilots.create_plan_file(
+                pilot, scope, self.shared and self.shared.plan, settings
+            )
             self.shared = decode_plan(data)
-        self.costs["traffic", "pilots (estimate)"] += pilot_count * self.shared.sampled_row_bytes
         self.costs["traffic", "plans"] += (self.reporter_count + _FURTHER_COPY_COUNT) * len(data)
         self.costs["files", "plans"] += len(data)
-        return data, window_row_count
+        return data, window_row_count + -window_row_count % self.tick_row_count
 
-    def encode(self, kind, synopsis, precision, *labels):
+    def choose_level(self, rows):
+        return choose_file_limits(self.schema, self.shared, len(rows), rows.stop, None, self.settings).level
+
+    def encode_file(self, kind, synopsis, is_delta, rows):
         with self.measure_cpu(f"{kind}: encode"):
-            return encode_synopsis(synopsis, precision, self.derive_seed(kind, *labels), self.shared.reference)
+            return files.encode_file(synopsis, self.shared, is_delta, self.derive_seed(kind, rows), self.settings)
 
-    def decode(self, kind, data):
-        with self.measure_cpu(f"{kind}: decode"):
-            return decode_synopsis(data, self.shared.reference)
-
-    def merge_reports(self, kind, rows, plan, level, precision):
-        def collect_report(reporter):
-            seed = self.derive_seed("sample", rows, reporter)
-            with self.measure_cpu(f"{kind}: fit"):
-                report = fit_synopsis(self.schema, plan, self.read_rows(rows, reporter), level, seed)
-            data = self.encode(kind, report, precision, rows, reporter)
+    def collect_reports(self, kind, rows, report_format):
+        def fetch_report(reporter):
+            chunks, seed = (
+                (chunk for _, chunk in self.read_rows(rows, reporter)),
+                self.derive_seed(kind, rows, reporter),
+            )
+            with self.measure_cpu(f"{kind}: fit and encode"):
+                data = fit_report(self.schema, self.shared, report_format, chunks, seed, self.settings)
             self.costs["traffic", kind] += len(data)
-            self.costs["rows", kind] += report.row_count
-            return self.decode(kind, data)
+            return data
 
-        with self.measure_cpu(f"{kind}: merge"):
-            return merge_synopses(map(collect_report, range(self.reporter_count)), plan.stratum_sets)
+        with self.measure_cpu(f"{kind}: decode and add"):
+            reports = map(fetch_report, range(self.reporter_count))
+            total = add_reports(None, reports, self.shared, report_format, self.settings)
+        self.costs["rows", kind] += total.row_count
+        return total
 
     def write_delta_files(self, rows):
-        plan = create_delta_plan(self.shared.plan, self.host_count, self.settings)
         for start in rows[:: self.tick_row_count]:
             tick = range(start, min(start + self.tick_row_count, rows.stop))
-            level = policy.choose_sample_level(self.schema, self.shared, tick.stop, self.settings)
-            delta = self.merge_reports("deltas", tick, plan, level, LOSSLESS)
+            delta = self.collect_reports("deltas", tick, ReportFormat(True, self.host_count, self.choose_level(tick)))
             self.costs["rows", "sampled"] += len(delta.sample.levels)
-            data = self.encode("delta files", delta, LOSSLESS, tick)
+            data = self.encode_file("delta files", delta, True, tick)
             self.costs["traffic", "copies of delta files"] += _FURTHER_COPY_COUNT * len(data)
             yield data
 
+    def write_window_file(self, rows, delta_files):
+        report = self.collect_reports("reports", rows, ReportFormat(False, self.host_count))
+        has_many_hosts = self.host_count > self.settings.max_full_host_count
+        if has_many_hosts:
+            data = self.encode_file("merged reports", report, False, rows)
+            self.costs["traffic", "copies of merged reports"] += (1 + _FURTHER_COPY_COUNT) * len(data)
+            report = decode_synopsis(data, self.shared.reference)
+        with self.measure_cpu("window files: attach sample"):
+            deltas = (files.EncodedFile(data, self.shared) for data in delta_files)
+            window = files.attach_deltas(report, deltas, self.shared, self.choose_level(rows))
+        data = self.encode_file("window files", window, False, rows)
+        if not has_many_hosts:
+            self.costs["traffic", "copies of window files"] += _FURTHER_COPY_COUNT * len(data)
+        return data
+
     def write_files(self, rows, is_closed):
         """Return the file of the window of `rows`, or those of its deltas if it is still open."""
-        files = list(self.write_delta_files(rows))
-        if is_closed:
-            precision = policy.choose_precision(self.host_count, self.settings)
-            report = self.merge_reports("reports", rows, self.shared.plan, None, precision)
-            with self.measure_cpu("window files: attach sample"):
-                window = attach_sample(report, merge_synopses(self.decode("delta files", data) for data in files))
-            precision = policy.get_file_precision(self.settings)
-            files = [self.encode("window files", window, precision, rows)]
-            merged_report = self.encode("window files", report, precision, rows)
-            self.costs["traffic", "copies of merged reports"] += _FURTHER_COPY_COUNT * len(merged_report)
-        self.costs["files", "windows" if is_closed else "deltas"] += sum(map(len, files))
-        return files
+        contents = list(self.write_delta_files(rows))
+        contents = [self.write_window_file(rows, contents)] if is_closed else contents
+        self.costs["files", "windows" if is_closed else "deltas"] += sum(map(len, contents))
+        return contents
 
 
 def _write_files(rows, is_closed):
@@ -148,11 +158,8 @@ def simulate_stream(generator, settings, host_count, process_count, stop_row=Non
     _simulation = simulation = _Simulation(generator, settings, host_count, seed)
     all_files, start, stop_row = [], 0, stop_row or generator.total_row_count
     while start < stop_row:
-        planned_row_count, counts = max(start, min(simulation.tick_row_count, stop_row)), None
-        if all_files:
-            with simulation.measure_cpu("planning"):
-                counts = _merge_files(all_files[-1].windows, simulation.shared, MAX_LEVEL)
-        plan_file, window_row_count = simulation.replace_plan(planned_row_count, counts)
+        planned_row_count = max(start, min(simulation.tick_row_count, stop_row))
+        plan_file, window_row_count = simulation.replace_plan(planned_row_count)
         starts = range(start, min(stop_row, settings.plan_growth_factor * planned_row_count), window_row_count)
         windows = [range(first, min(first + window_row_count, stop_row)) for first in starts]
         # The stream stops before its last window closes, so that the deltas are part of the result.
@@ -162,12 +169,12 @@ def simulate_stream(generator, settings, host_count, process_count, stop_row=Non
             simulation.costs.update(costs)
         start = windows[-1].stop
         delta_files = results.pop()[0] if start == stop_row else []
-        all_files.append(PlanFiles(plan_file, [files[0] for files, _ in results], delta_files))
+        all_files.append(PlanFiles(plan_file, [contents[0] for contents, _ in results], delta_files))
     return all_files, simulation.costs
 
 
-def _merge_files(files, shared, level=0):
-    return merge_synopses(thin_sample(decode_synopsis(data, shared.reference), level) for data in files)
+def _merge_files(contents, shared):
+    return merge_synopses(decode_synopsis(data, shared.reference) for data in contents)
 
 
 def load_live_synopses(all_files, settings):

@@ -12,6 +12,7 @@ from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, compute_max_row_count, reduce_synopsis
 from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
+from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.fitting.sampling import compute_expected_count
 from draftmark.schema import Column
 from tests.model.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, encode_texts, split_rows
@@ -159,3 +160,26 @@ def test_limits_bound_the_sample_of_any_window_and_follow_the_budget_of_the_tabl
     max_bytes = table_row_count // 100
     assert choose_rate(1, max_bytes) == choose_rate(max_row_count, max_bytes)
     assert 0.6 < choose_rate(1, max_bytes) * table_row_count * shared.sampled_row_bytes / max_bytes < 1
+
+
+def test_sampled_rows_of_a_deletion_omit_the_unmodeled_columns():
+    schema, rows = TABLES["ordinary"](np.random.default_rng(6))
+    shared, names = build_plan(schema, [rows]), []
+    schema = replace(schema, unmodeled_columns=("delay",))
+
+    def select_rows(sampled):
+        names[:] = sampled.column_names
+        return select_every_third(sampled)
+
+    subtract_where(build_file(schema, shared, False, [rows]), schema, rows, False, select_rows)
+    assert set(names) == set(rows.column_names) - {"delay"}
+
+
+def test_counts_of_a_sample_are_scaled_to_all_rows(monkeypatch):
+    monkeypatch.setattr(pilots, "_MIN_COUNTED_ROW_COUNT", 3000)
+    schema, rows = TABLES["ordinary"](np.random.default_rng(7))
+    pilot = draw_pilot(schema, [rows[:6000], rows[6000:]], replace(SETTINGS, pilot_row_count=1000))
+    assert (pilot.counts.row_count, len(pilot.rows)) == pytest.approx((3000, 1000), rel=0.1)
+    counts = pilot.estimate_counts()
+    assert counts.row_count == len(rows)
+    assert all(count_strata(each).row_counts.sum() == pytest.approx(len(rows)) for each in counts.stratum_sets)

@@ -354,7 +354,7 @@ def test_rows_are_fitted_again_if_the_sample_cannot_tell_which_are_deleted(open_
                 await runner.insert_batches()
             else:
                 read_rows = files._read_sampled_rows
-                monkeypatch.setattr(files, "_read_sampled_rows", lambda each: read_rows(each).drop_columns("status"))
+                monkeypatch.setattr(files, "_read_sampled_rows", lambda each, _: read_rows(each, ("status",)))
             schema, runner.schema = runner.schema, schema
             base = await runner.build_file(BuildDelta(None), 0, stop)
             runner.schema = schema

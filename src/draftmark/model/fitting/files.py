@@ -74,15 +74,17 @@ def subtract_rows(
     `find_deleted_rows` returns the mask of the sampled rows that are deleted. If it returns None, so does this.
     """
     base = _widen_synopsis(base, deleted.schema, plan)
-    is_deleted = find_deleted_rows(_read_sampled_rows(base))
+    is_deleted = find_deleted_rows(
+        _read_sampled_rows(base, base.schema.unmodeled_columns + deleted.schema.unmodeled_columns)
+    )
     if is_deleted is None:
         return None
     return merge_synopses([subtract_synopsis(base, deleted, is_deleted)], plan.stratum_sets)
 
 
-def _read_sampled_rows(synopsis: Synopsis) -> pa.Table:
-    """Return the sample as stored rows, without the long texts that it omits."""
-    columns = dict(synopsis.sample.columns)
+def _read_sampled_rows(synopsis: Synopsis, unmodeled_names: tuple[str, ...]) -> pa.Table:
+    """Return the sample as stored rows, without the long texts that it omits and the columns that it has as NULL."""
+    columns = {name: values for name, values in synopsis.sample.columns.items() if name not in unmodeled_names}
     for name in columns.keys() & synopsis.dictionaries.keys():
         codes, values = columns[name].to_numpy(), synopsis.dictionaries[name]
         if pa.types.is_string(values.type):

@@ -48,24 +48,39 @@ class PlanFile(NamedTuple):
     max_window_row_count: int
 
 
+def choose_counted_rate(schema: TableSchema, row_count: int, settings: FittingSettings) -> float:
+    """Return the share of `row_count` rows in which the strata are counted. The pilot sample is a part of them."""
+    pilot_rate = choose_pilot_rate(schema, row_count, settings)
+    return min(max(_MIN_COUNTED_ROW_COUNT / max(row_count, 1), _MIN_COUNTED_SHARE, pilot_rate), 1)
+
+
 def draw_pilot_report(
     schema: TableSchema, row_count: int, chunks: Iterable[pa.Table], seed: int, settings: FittingSettings
 ) -> bytes:
-    """Return the report on some of `row_count` rows. Long rows get a lower rate, which bounds its bytes."""
+    """Return the report on `chunks`, which are some of `row_count` rows."""
+    rate, random = choose_counted_rate(schema, row_count, settings), np.random.default_rng(seed)
+
+    def draw_rows(chunk: pa.Table) -> tuple[int, pa.Table]:
+        return len(chunk), chunk.take(np.flatnonzero(random.random(len(chunk)) < rate)) if rate < 1 else chunk
+
+    return fit_pilot_report(schema, row_count, map(draw_rows, chunks), seed, settings)
+
+
+def fit_pilot_report(
+    schema: TableSchema, row_count: int, chunks: Iterable[tuple[int, pa.Table]], seed: int, settings: FittingSettings
+) -> bytes:
+    """`chunks` has the row count and the counted rows of each chunk. Long rows get a lower pilot sampling rate."""
     pilot_rate, parts = choose_pilot_rate(schema, row_count, settings), [schema.to_arrow().empty_table()]
-    counted_rate = min(max(_MIN_COUNTED_ROW_COUNT / max(row_count, 1), _MIN_COUNTED_SHARE, pilot_rate), 1)
-    random, read_row_count = np.random.default_rng(seed), 0
+    counted_rate, read_row_count = choose_counted_rate(schema, row_count, settings), 0
 
     def draw_parts() -> Iterator[pa.Table]:
         nonlocal read_row_count
-        for chunk in chunks:
-            read_row_count += len(chunk)
-            if counted_rate < 1:
-                chunk = chunk.take(np.flatnonzero(random.random(len(chunk)) < counted_rate))
-            total_bytes = measure_decoded_table(chunk) * row_count / max(len(chunk), 1)
+        for chunk_row_count, rows in chunks:
+            read_row_count += chunk_row_count
+            total_bytes = measure_decoded_table(rows) * row_count / max(len(rows), 1)
             rate = min(pilot_rate, _MAX_PILOT_BYTES / max(total_bytes, 1)) / counted_rate
-            parts.append(draw_pilot(schema, [chunk], rate, int(random.integers(2**63))))
-            yield chunk
+            parts.append(draw_pilot(schema, [rows], rate, seed ^ len(parts)))
+            yield rows
 
     counts = fit_report(schema, create_initial_plan(schema, settings), _COUNTS_FORMAT, draw_parts(), seed, settings)
     with pa.ipc.new_stream(sink := pa.BufferOutputStream(), parts[0].schema, options=_WRITE_OPTIONS) as writer:

@@ -59,8 +59,9 @@ def fit_report(
 
 def encode_under_plan(synopsis: Synopsis, shared: SharedPlan, precision: Precision, seed: int) -> bytes:
     """If the table has the plan's columns, the message omits the schema, and decodes with that of the plan."""
-    if shared.reference and synopsis.schema.columns == shared.reference.header.schema.columns:
-        synopsis = replace(synopsis, schema=shared.reference.header.schema)
+    own, planned = synopsis.schema, shared.reference.header.schema if shared.reference else synopsis.schema
+    if (own.columns, own.unmodeled_columns) == (planned.columns, planned.unmodeled_columns):
+        synopsis = replace(synopsis, schema=planned)
     return encode_synopsis(synopsis, precision, seed, shared.reference)
 
 
