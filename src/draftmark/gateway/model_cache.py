@@ -31,6 +31,7 @@ class _Table:
         self.files = TableFiles((), None, None, 0, 0)  # Of `latest`.
         self.is_compact = True
         self.is_compacting = False
+        self.planned_inputs: object = None  # Of the last compaction, which need not be planned again.
         self.compacted_runs: list[Run] = []  # They may wait for others, to replace stand-ins together.
         self.prefetch: asyncio.Task[None] | None = None
         self.prefetched_digests: tuple[str | None, ...] = ()
@@ -215,7 +216,10 @@ class ModelCache:
         try:
             async with table.lock:
                 await table.runs.refresh_listing()
+                if (inputs := (tick, table.files, table.runs.get_state())) == table.planned_inputs:
+                    return
                 is_served = await self._serve_best_runs(table)
+                table.planned_inputs = inputs if is_served else None
                 files, infos = table.files, table.runs.list_runs()
                 busy_ranges = table.runs.list_busy_ranges()
                 cover, jobs = files.plan_compaction(infos, busy_ranges, tick, core_count)

@@ -76,7 +76,7 @@ def _label_families(records: Sequence[ModelRecord]) -> list[int]:
     return [label for label, family in enumerate(families) for _ in family]
 
 
-@dataclass
+@dataclass(eq=False)
 class TableFiles:
     """The model files of one version of a table. A `tick` is the current watermark."""
 

@@ -6,6 +6,7 @@ and a checksum. It is a cache, which only the same source code reads.
 
 import contextlib
 import fcntl
+import functools
 import mmap
 import os
 import struct
@@ -33,7 +34,7 @@ _UNUSED_FILE_TIMEOUT_S = 10.0
 _PROCESS_START_TIME_S = time.time()
 
 
-class RunInfo(msgspec.Struct, frozen=True):
+class RunInfo(msgspec.Struct, frozen=True, dict=True):
     digests: tuple[str, ...]  # Of its model files.
     rows: RowRange
     # Two ranges with the same one, the same cuts and the same `row_count` have the same rows. None if the table's other
@@ -45,7 +46,7 @@ class RunInfo(msgspec.Struct, frozen=True):
     size_bytes: int = 0
     point_bytes: int = 0  # The estimated part of its model files that holds their samples.
 
-    @property
+    @functools.cached_property
     def name(self) -> str:
         digest = compute_digest(msgspec.msgpack.encode((self.digests, self.revision)))
         return f"{self.rows.start.tick}_{self.rows.end.tick}_{digest}{_RUN_SUFFIX}"

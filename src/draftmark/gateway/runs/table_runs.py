@@ -87,6 +87,10 @@ class TableRuns:
         except OSError:
             self._listing = Listing({}, [])
 
+    def get_state(self) -> object:
+        """Return a value that changes with `list_runs` and `list_busy_ranges`."""
+        return {*self._listing.infos, *self._mapped}, set(self.list_busy_ranges())
+
     def list_runs(self) -> list[RunInfo]:
         return list((self._listing.infos | {name: run.info for name, run in self._mapped.items()}).values())
 
