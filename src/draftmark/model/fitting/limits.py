@@ -14,7 +14,7 @@ from draftmark.model.synopsis.parts import Synopsis
 from draftmark.schema import TableSchema
 
 # A merger holds about three decoded copies of a file, with up to 8 bytes a value.
-MAX_SAMPLE_VALUE_COUNT = 48_000_000
+MAX_SAMPLE_VALUE_COUNT = 32_000_000
 MAX_GRID_VALUE_COUNT = 24_000_000
 
 

@@ -25,6 +25,7 @@ from draftmark.model.fitting.structures import fits_as_well, learn_structure
 from draftmark.model.fitting.time_buckets import MAX_WIDTH, create_time_axis, find_core_ranges
 from draftmark.model.synopsis.parts import ROWS, Moment, Synopsis
 from draftmark.schema import TableSchema
+from draftmark.table_sizes import compact_dictionary
 
 _MAX_PILOT_VALUE_COUNT = 10_000_000
 _MAX_KNOWN_VALUE_COUNT = 1 << 17  # Of one dictionary. Further values are new strata in every synopsis.
@@ -42,13 +43,9 @@ def draw_pilot(schema: TableSchema, chunks: Iterable[pa.Table], rate: float, see
     for chunk in chunks:
         uniforms = draw_uniforms(np.uint64(seed ^ _PILOT_SALT), position, len(chunk))
         rows = read_arrays(schema, chunk.take(np.flatnonzero(uniforms < rate)))
-        parts.append(pa.table({name: _compact_text(values) for name, values in rows.items()}))
+        parts.append(pa.table({name: compact_dictionary(values) for name, values in rows.items()}))
         position += len(chunk)
     return pa.concat_tables(parts).combine_chunks()
-
-
-def _compact_text(values: pa.Array) -> pa.Array:
-    return values.dictionary_decode().dictionary_encode() if pa.types.is_dictionary(values.type) else values
 
 
 def create_counting_plan(
