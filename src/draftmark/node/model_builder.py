@@ -262,6 +262,7 @@ class ModelBuilder:
                 return None  # A replica has purged the rows, or retention has dropped some.
             plan = task.report_format.derive_plan(shared, SETTINGS)
             remaining = files.subtract_rows(base, deleted, plan, functools.partial(find_deleted_rows, tombstones))
+            del base
             return _finish_file(request, shared, limits, secrets.randbits(64), remaining) if remaining else None
 
         return await self._compute(request, build_file)

@@ -1,4 +1,4 @@
-"""Lossless coding of a sample, whose rows are sorted by their group columns and time."""
+"""Lossless coding of a sample, whose rows are sorted by their group columns and time, and coded in blocks."""
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +13,16 @@ from draftmark.sorting import sort_by_key
 SAMPLE_TYPES = (pa.int32(), pa.int64(), pa.timestamp("us"), pa.float64())
 _DTYPES = dict(zip(SAMPLE_TYPES, (np.int32, np.int64, np.int64, np.float64), strict=True))
 _NO_BYTES = np.zeros(0, np.uint8)
+_BLOCK_VALUE_COUNT = 1 << 21  # Coding a block takes about 30 bytes a value.
+
+
+def choose_block_size(sample: Sample) -> int:
+    return _BLOCK_VALUE_COUNT // max(len(sample.columns), 1)
+
+
+def _list_blocks(row_count: int, block_row_count: int | None) -> list[slice]:
+    step = block_row_count or max(row_count, 1)
+    return [slice(start, start + step) for start in range(0, row_count, step)]
 
 
 def read_values(column: pa.Array) -> np.ndarray:
@@ -28,33 +38,36 @@ def _read_validity(column: pa.Array) -> np.ndarray:
     return bits[column.offset : column.offset + len(column)].view(bool)
 
 
-def encode_sample(encoder: Coder, schema: TableSchema, sample: Sample) -> None:
+def encode_sample(encoder: Coder, schema: TableSchema, sample: Sample, block_row_count: int | None = None) -> None:
     values = {name: read_values(column) for name, column in sample.columns.items()}
     times = values.get(schema.time_column or "")
     order = np.arange(len(sample.levels)) if times is None else np.argsort(times, kind="stable")
     for name in reversed(_list_sort_columns(schema, values)):
         keys = values[name].take(order)
         order = order.take(sort_by_key(keys, int(keys.max(initial=0)) + 1)[0])
-    masks = {name: _read_validity(column).take(order) for name, column in sample.columns.items() if column.null_count}
-    values = {name: column.take(order) for name, column in values.items()}
-    _code_rows(
-        encoder,
-        schema,
-        values,
-        masks,
-        sample.size_codes.take(order),
-        sample.levels.take(order) - np.uint8(sample.level),
-    )
+    masks = {name: _read_validity(column) for name, column in sample.columns.items() if column.null_count}
+    for block in _list_blocks(len(order), block_row_count):
+        rows = order[block]
+        own_values, own_masks = ({name: each[name].take(rows) for name in each} for each in (values, masks))
+        levels = sample.levels.take(rows) - np.uint8(sample.level)
+        _code_rows(encoder, schema, own_values, own_masks, sample.size_codes.take(rows), levels)
 
 
 def decode_sample(
-    decoder: Coder, schema: TableSchema, level: int, row_count: int, layout: dict[str, tuple[int, bool]]
+    decoder: Coder,
+    schema: TableSchema,
+    level: int,
+    row_count: int,
+    layout: dict[str, tuple[int, bool]],
+    block_row_count: int | None = None,
 ) -> Sample:
     """`layout` has each column's index in SAMPLE_TYPES, and whether it has NULLs."""
     values = {name: np.empty(row_count, _DTYPES[SAMPLE_TYPES[index]]) for name, (index, _) in layout.items()}
     masks = {name: np.empty(row_count, bool) for name, (_, has_nulls) in layout.items() if has_nulls}
     size_codes, levels = np.empty((2, row_count), np.uint8)
-    _code_rows(decoder, schema, values, masks, size_codes, levels)
+    for block in _list_blocks(row_count, block_row_count):
+        own_values, own_masks = ({name: each[name][block] for name in each} for each in (values, masks))
+        _code_rows(decoder, schema, own_values, own_masks, size_codes[block], levels[block])
     columns = {}
     for name, (type_index, has_nulls) in layout.items():
         validity = np.packbits(masks[name], bitorder="little") if has_nulls else _NO_BYTES

@@ -77,9 +77,7 @@ def subtract_rows(
     is_deleted = find_deleted_rows(
         _read_sampled_rows(base, base.schema.unmodeled_columns + deleted.schema.unmodeled_columns)
     )
-    if is_deleted is None:
-        return None
-    return merge_synopses([subtract_synopsis(base, deleted, is_deleted)], plan.stratum_sets)
+    return None if is_deleted is None else subtract_synopsis(base, deleted, is_deleted)
 
 
 def _read_sampled_rows(synopsis: Synopsis, unmodeled_names: tuple[str, ...]) -> pa.Table:

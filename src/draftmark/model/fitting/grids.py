@@ -73,9 +73,12 @@ class GridBuilder:
             noise = _project_measures(grid.noise[sources], projection, 0.0)
             self._noise[targets] = np.maximum(self._noise[targets], noise)
 
+    def reserve_strata(self, stratum_count: int) -> None:
+        self.values = _grow_array(self.values, 0, stratum_count)
+
     def count_rows(self, stratum_count: int) -> np.ndarray:
         """Return the rows of the first entry of each stratum."""
-        self.values = _grow_array(self.values, 0, stratum_count)
+        self.reserve_strata(stratum_count)
         return self.values[self._slots, :stratum_count, 0, 0].sum(axis=0)
 
     def build_grid(self, strata: np.ndarray) -> Grid:
@@ -121,6 +124,8 @@ class TierBuilder:
 
     def add_tier(self, tier: Tier, sources: np.ndarray, targets: np.ndarray, projection: Projection) -> None:
         """Add the strata `sources` of `tier`, whose resolution is at least that of `self`, to `targets`."""
+        for grid in filter(None, (self._totals, self._bins)):
+            grid.reserve_strata(len(self.stratum_ids))
         self._totals.add_grid(tier.totals, sources, targets, np.zeros(1, np.int64), projection)
         if self._bins and tier.bins:
             entries = np.empty(tier.bins.values.shape[2], np.int64)

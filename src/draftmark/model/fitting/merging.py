@@ -124,8 +124,14 @@ def subtract_synopsis(synopsis: Synopsis, deleted: Synopsis, is_sampled_row_dele
     )
     errors = {name: _bound_addition_error(deleted.summaries.get(name)) for name in synopsis.measures}
     lost = {name for name, error in errors.items() if error > _limit_addition_error(remaining.sample, name)}
-    result = merge_synopses([remaining, _drop_measures(negated, lost) if lost else negated])
-    result = replace(result, sketch_sets=subtract_sketches(synopsis, deleted))
+    negated = _drop_measures(negated, lost) if lost else negated
+    builder = _create_builder(
+        _intersect_layouts(_get_layout(remaining), _get_layout(negated)), synopsis.dictionaries, ()
+    )
+    builder.add_synopsis(remaining)
+    builder.add_synopsis(negated)
+    del remaining
+    result = replace(builder.build_synopsis(), sketch_sets=subtract_sketches(synopsis, deleted))
     variances = np.square([errors.get(name, 0.0) for name in result.measures])
     if not variances.any():
         return result
