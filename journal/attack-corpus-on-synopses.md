@@ -18,6 +18,7 @@ change of the sampling or of its allocation draws a new sample. Four of 618 test
 
 With one draw, a test notices a defect as often as before: only if that draw misses. `FIRST_DRAW` and `MIN_DRAW_COUNT` run
 other and more draws. Hard limits, missing groups, marks and zero widths are asserted on each draw, unchanged.
+The corpus passed on two independent sets of draws. All of `tests/model` takes 32 minutes of one core of a busy host.
 
 ## Suspects that were chance
 
@@ -26,6 +27,7 @@ other and more draws. Hard limits, missing groups, marks and zero widths are ass
 | The groups that hold the rows of one identifier: at most 1 miss among 840 to 4,172 cells | 100 | 0.75 to 0.91 misses a draw, and over 1 in 17 to 24% of the draws. The two worst cells missed 7 and 6 times, and 4 times each in 300 new draws. |
 | A rare join key with a large value: no miss among 9 cells | 200 in each of three states | 0.4 to 0.7% of the cells missed, and the worst cell 2%. |
 | Counts by ranges of hours over a year, of which a cluster missed 4 of 10 | 200 | 0.5 to 4.5% missed. The error has a mean under 0.05 half-widths and a deviation of 0.41 to 0.47, where 1 / 2.24 is 0.45. The ranges share their sampled rows. |
+| The suite's limit of 95% for each mix and size band, from 20 queries on | One seed; then three with five times the queries | 3 of 54 tables and states had 93.8 to 94.6%, and then 98.7 to 99.6%. At the size of its cluster test, 1 of 20 seeds failed, so that test repeats such a failure with five times the queries. |
 
 The first limit is a miss rate of 0.1%, and its mean is near it. If that test fails, check single cells before suspecting a defect.
 
@@ -109,4 +111,4 @@ Ported tests that no earlier run on synopses had included found three more defec
 | Single cases of the suite | `test_attack_tables`, and `bench suite` |
 
 On real clusters of 3 and of 48 nodes, all 30 scripts that reproduce wrong model answers of earlier versions passed at b8c108f,
-as did the reports of excluded extremes, trimmed tails and timeouts: 1 of their 148 intervals missed.
+as did the reports of excluded extremes, trimmed tails and timeouts: 1 of their 148 intervals in `model` mode missed.
