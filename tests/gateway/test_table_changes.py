@@ -75,8 +75,9 @@ def test_delete_takes_effect_at_its_watermark_on_every_gateway(session, other_se
 
 
 @pytest.mark.anyio
-async def test_rollups_follow_deletion_renaming_and_retention(session):
-    table, ids = session.create_table("user_id BIGINT, x BIGINT, y BIGINT"), np.arange(400_000)
+async def test_sketches_and_products_follow_deletion_renaming_and_retention(session):
+    columns = "user_id BIGINT, x BIGINT, y BIGINT, product BIGINT GENERATED ALWAYS AS (x * y) STORED"
+    table, ids = session.create_table(columns), np.arange(400_000)
     session.insert_columns(table, user_id=ids // 4, x=ids % 1000, y=ids % 777)
 
     def assert_answers(name, live_ids):

@@ -66,17 +66,19 @@ def plan_sketches(
         if is_identifier_name(schema.get_column(name).public_name) and name not in schema.group_columns
     ]
     keyed_sets = _choose_keyed_sets(counts, identifiers, keyed_cell_count)
-    cell_counts = {
-        names: min(keyed_cell_count * key_count / sum(keyed_sets.values()), MAX_CELL_COUNT)
-        for names, key_count in keyed_sets.items()
-    }
+    cell_counts = {names: keyed_cell_count * count / sum(keyed_sets.values()) for names, count in keyed_sets.items()}
     daily_column_count = int(cell_count / (budget.duration / budget.window_count / DAY_US + 2))
     names = names[: min(max(daily_column_count, _MIN_COLUMN_COUNT), _MAX_COLUMN_COUNT)]
-    cell_counts |= {(name, NO_KEY_COLUMN): min(max(cell_count / len(names), 1), MAX_BUCKET_COUNT) for name in names}
+    cell_counts |= {(name, NO_KEY_COLUMN): max(cell_count / len(names), 1) for name in names}
     report_bytes = settings.report_share * (1 if is_full else _MANY_HOSTS_REPORT_SHARE) * schema.raw_row_bytes
     total_count = sum(cell_counts.values())
     return tuple(
-        SketchPlan(*names, int(count), report_bytes * count / total_count) for names, count in cell_counts.items()
+        SketchPlan(
+            *names,
+            int(min(count, MAX_CELL_COUNT if names[1] else MAX_BUCKET_COUNT)),
+            report_bytes * count / total_count,
+        )
+        for names, count in cell_counts.items()
     )
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import TypeVar
 
+from msgspec.structs import replace
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.access import PRIVILEGES, ROLES, Privilege
@@ -10,6 +11,7 @@ from draftmark.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
+from draftmark.sql.generated_columns import format_expression
 from draftmark.sql.parsing import statements
 from draftmark.sql.parsing.table_definitions import append_column, apply_create_options
 from draftmark.sql.parsing.tokens import QUOTED_TYPES, STRING_TYPES, check_limit, check_schema_name, fold_identifier
@@ -125,6 +127,18 @@ def _read_column_type(reader: TokenReader, name: str) -> Column:
     return Column(name, column_type, has_time_zone)
 
 
+def _read_generation_expression(reader: TokenReader) -> str:
+    """Read what follows "GENERATED ALWAYS AS ("."""
+    tokens, depth = [], 0
+    while depth or not reader.accept_words(")"):
+        depth += (reader.peek_word() == "(") - (reader.peek_word() == ")")
+        tokens.append(reader.read_token('")"'))
+    if not tokens:
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: the generation expression is empty")
+    reader.expect_word("stored")
+    return format_expression(tokens)
+
+
 def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     """Return a column definition, and whether it is declared NOT NULL."""
     if reader.peek_word() in _TABLE_CONSTRAINTS:
@@ -133,6 +147,8 @@ def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     if reader.peek_word() in ("", ",", ")"):
         raise reader.build_syntax_error(f'the type of column "{name}"')
     column = _read_column_type(reader, name)
+    if reader.accept_words("generated", "always", "as", "("):
+        column = replace(column, expression=_read_generation_expression(reader))
     is_not_null = not reader.accept_words("null") and reader.accept_words("not", "null")
     if reader.peek_word() not in ("", ",", ")"):
         raise build_unsupported_error(f'{reader.peek_word().upper()} in the definition of column "{name}"')
