@@ -95,6 +95,4 @@ estimate, but would widen every top 100 of 18,000 lanes; it was not built. On `f
 of the standard mix's top lanes with 10,000 to 100,000 rows fell from 82.5 to 82.1%. A third of that mix's selections, or
 6% of its aggregations, needed the second estimate.
 
-Open: the gateway does not call `adjust_for_selection` yet, since the earlier models ignore the rate. Only the
-stage that aggregates adjusts its rate. An outer query's selection does not, nor does one among the groups of
-several aggregations, as with a `CASE` key.
+[Selections in other stages](selection-in-outer-queries.md) follow the same rule.
