@@ -2,8 +2,11 @@
 
 import numpy as np
 import psycopg
+import pyarrow as pa
 import pytest
 
+import draftmark
+from draftmark.errors import DraftmarkError
 from tests.gateway.session import assert_error
 
 ROW_COUNT = 60_000
@@ -102,6 +105,16 @@ def test_inserts_can_neither_give_a_value_nor_make_one_undefined(session):
     session.run_query(f"INSERT INTO {table} (y, x) VALUES (5, 4)")
     rows = session.run_query(f"SELECT x, g FROM {table} ORDER BY x LIMIT 9", mode="exact")["rows"]
     assert rows == [[1, 12], [2, 6], [3, 4], [4, 3]]
+
+
+def test_python_client_inserts_the_other_columns(session, cluster):
+    table = session.create_table(f"{PRODUCT}, x BIGINT, y BIGINT")
+    session.run_query(f"ALTER TABLE {table} RENAME x TO z")
+    with draftmark.connect(cluster.gateways[0].http_url, token=cluster.token) as connection:
+        connection.insert(table, pa.table({"y": [2, 3], "z": [5, 7]}))
+        with pytest.raises(DraftmarkError, match='generated column "product"'):
+            connection.insert(table, pa.table({"y": [2], "z": [5], "product": [10]}))
+    assert query_cell(session, f"SELECT SUM(product) FROM {table}", "exact") == [31] * 3
 
 
 def test_catalogs_show_the_expression(session, cluster):

@@ -11,6 +11,7 @@ from draftmark.model.fitting.messages import decode_plan, encode_plan, share_pla
 from draftmark.model.fitting.planning import create_counting_plan
 from draftmark.model.fitting.resolutions import Budget
 from draftmark.model.fitting.sampling import compute_expected_count
+from draftmark.model.fitting.sketch_planning import get_sketch_file_share
 from draftmark.model.fitting.time_buckets import HOUR
 from tests.model.fitting_tables import SETTINGS, TABLES, convert_times, create_table, draw_columns, plan_rows
 from tests.model.synopsis_checks import check_synopsis
@@ -63,7 +64,8 @@ def test_sample_uses_the_budget_of_its_table_size(row_count, max_rate):
     shared = policy.create_shared_plan(counting_plan, rows, counts, budget, row_count, SETTINGS)
     level = policy.choose_sample_level(schema, shared, row_count, SETTINGS)
     rate = compute_expected_count(shared.plan.size_function.code_shares, level)
-    affordable_rate = (SETTINGS.file_share - SETTINGS.grid_share) * schema.raw_row_bytes / shared.sampled_row_bytes
+    other_share = SETTINGS.grid_share + SETTINGS.lossless_file_share + get_sketch_file_share(shared.plan, SETTINGS)
+    affordable_rate = (SETTINGS.file_share - other_share) * schema.raw_row_bytes / shared.sampled_row_bytes
     assert 0.97 < rate / (max_rate or affordable_rate) < 1.0001
 
 

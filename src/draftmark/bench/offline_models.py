@@ -110,6 +110,7 @@ def fit_segments(
     Merged sums are rounded once, which gives them the variance of rounding each host's report.
     """
     random, precision = np.random.default_rng(seed), policy.choose_precision(host_count, settings)
+    precision = precision._replace(lossless_share=min(precision.lossless_share, settings.lossless_file_share))
     segments, row_count = [each for each in segments if each.row_count], sum(each.row_count for each in segments)
 
     def draw_seed() -> int:

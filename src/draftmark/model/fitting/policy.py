@@ -16,6 +16,7 @@ from draftmark.model.fitting.planning import create_plan
 from draftmark.model.fitting.resolutions import Budget, count_strata
 from draftmark.model.fitting.sampling import calibrate_sizes, choose_level
 from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.fitting.sketch_planning import get_sketch_file_share
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.schema import TableSchema
 
@@ -55,7 +56,8 @@ def _estimate_min_grid_bytes(plan: Plan, counts: Synopsis, window_row_count: int
 
 
 def _choose_sample_rate(schema: TableSchema, shared: SharedPlan, row_count: int, settings: FittingSettings) -> float:
-    row_bytes = (settings.file_share - settings.grid_share) * schema.raw_row_bytes
+    other_share = settings.grid_share + settings.lossless_file_share + get_sketch_file_share(shared.plan, settings)
+    row_bytes = (settings.file_share - other_share) * schema.raw_row_bytes
     affordable_rate = max(row_bytes - shared.min_grid_row_bytes, row_bytes / 2) / shared.sampled_row_bytes
     row_count = max(row_count, 1)
     max_rate = max(settings.small_table_sample_count / row_count, settings.large_table_sample_rate)
@@ -69,14 +71,14 @@ def choose_sample_level(schema: TableSchema, shared: SharedPlan, row_count: int,
 
 def get_file_precision(settings: FittingSettings) -> Precision:
     """Return the precision of the files of windows. Deltas are lossless."""
-    return Precision(settings.full_totals_precision, settings.full_bins_precision)
+    return Precision(settings.full_totals_precision, settings.full_bins_precision, settings.lossless_file_share)
 
 
 def choose_precision(host_count: int, settings: FittingSettings) -> Precision:
     """Return the precision of window reports."""
     if host_count <= settings.max_full_host_count:
-        return get_file_precision(settings)
-    return Precision(settings.totals_precision, settings.bins_precision)
+        return get_file_precision(settings)._replace(lossless_share=settings.full_lossless_report_share)
+    return Precision(settings.totals_precision, settings.bins_precision, settings.lossless_report_share)
 
 
 def choose_settled_budget(schema: TableSchema, row_count: int, settings: FittingSettings) -> Budget:

@@ -46,6 +46,10 @@ class FittingSettings(msgspec.Struct, frozen=True):
     full_bins_precision: float = 0.01
     totals_precision: float = 0.1
     bins_precision: float = 0.3
+    # The shares of the raw bytes that keep the totals of the largest strata exact. See journal/exact-totals.md.
+    lossless_file_share: float = 0.002
+    full_lossless_report_share: float = 1.0
+    lossless_report_share: float = 0.0005
 
     plan_growth_factor: int = 4
     window_divisor: int = 8  # A window has this fraction of the rows that the table had when its plan was made.
