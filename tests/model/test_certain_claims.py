@@ -303,9 +303,9 @@ def test_float_totals_that_cancel_have_the_width_of_their_rounding(state, aggreg
     table.assert_each_cell_covers(sql)
 
 
-def test_float_totals_that_do_not_cancel_have_only_the_width_of_their_rounding():
+def test_float_totals_that_do_not_cancel_stay_exact():
     answer = build_span_table("settled").answer_from_models("SELECT SUM(2 * billed - paid), AVG(paid - 9) FROM events")
-    assert answer.max_relative_error < 2e-4
+    assert answer.max_relative_error == 0
 
 
 def test_scan_subtracts_the_numeric_casts_of_floats_in_each_row():
@@ -321,12 +321,14 @@ def test_comparison_of_columns_includes_their_rounding(condition):
     assert not condition.endswith("> 0") or table.list_cells(sql)[0].relative_half_width < 0.04
 
 
-def test_extreme_of_rounded_totals_is_refused():
+def test_extreme_ignores_a_float_total_that_cancels_unless_it_may_be_the_extreme():
     random = np.random.default_rng(1)
     lanes, billed = random.integers(0, 4, ROW_COUNT), random.random(ROW_COUNT)
     columns = {"lane": lanes, "billed": billed, "paid": billed * (1 - lanes / 10)}
     table = LocalTable.build_in_state("settled", *infer_table(columns, "lane"))
     source = "(SELECT SUM(billed - paid) AS debt FROM events GROUP BY lane) AS debts"
-    for output in ("MAX(debt)", "MIN(-debt)", "MIN(debt)"):
-        with pytest.raises(DraftmarkError, match="several estimates"):
-            table.answer_from_models(f"SELECT {output} FROM {source}")
+    (row,) = table.answer_from_models(f"SELECT MAX(debt), MIN(-debt) FROM {source}").table.to_pylist()
+    expected = 0.3 * billed[lanes == 3].sum()
+    assert list(row.values()) == pytest.approx([expected] * 3 + [-expected] * 3)
+    with pytest.raises(DraftmarkError, match="several estimates"):
+        table.answer_from_models(f"SELECT MIN(debt) FROM {source}")
