@@ -17,6 +17,7 @@ from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 _PRIOR_SPREAD = 0.015  # It weighs as much as one precise cell.
+_TYPICAL_SPREAD = 0.03
 _UNBINNED_VARIANCE_FACTOR = 10.0  # The squared spread of a cell without any bins exceeds a binned one's by this factor.
 _COEFFICIENT_SPREAD = 0.7
 _OUTLIER_SCORE = 2.0  # A cell that is more standard deviations from the regression counts less, and trusts it less.
@@ -198,6 +199,20 @@ def _measure_errors(
 
 
 @compile_kernel
+def _choose_fitted_cells(variances: np.ndarray) -> np.ndarray:
+    """Return a systematic sample of the precise cells. The most precise alone would all have fine bins."""
+    indices = np.flatnonzero(variances < _MAX_FITTED_VARIANCE)
+    if len(indices) <= _MAX_FITTED_CELL_COUNT:
+        return indices
+    positions = np.cumsum(1 / (variances[indices] + _TYPICAL_SPREAD**2))
+    step, position, count = positions[-1] / _MAX_FITTED_CELL_COUNT, 0.0, 0
+    for item, index in enumerate(indices):
+        if positions[item] > position:
+            indices[count], count, position = index, count + 1, position + step
+    return indices[:count]
+
+
+@compile_kernel
 def choose_estimates(
     cells: np.ndarray,
     feature_totals: np.ndarray,
@@ -215,9 +230,7 @@ def choose_estimates(
     coefficients, regressors, matrix = np.empty(size), np.empty(size), np.empty((size + 1, size))
     for position, target in enumerate(targets):
         errors = all_errors[position]
-        fitted = np.flatnonzero(errors[_VARIANCE][:count] < _MAX_FITTED_VARIANCE)
-        if len(fitted) > _MAX_FITTED_CELL_COUNT:
-            fitted = fitted[np.argpartition(errors[_VARIANCE][fitted], _MAX_FITTED_CELL_COUNT)[:_MAX_FITTED_CELL_COUNT]]
+        fitted = _choose_fitted_cells(errors[_VARIANCE][:count])
         rows, counts, has_bins = np.ones((len(fitted), _REGRESSORS + size)), np.empty_like(fitted), False
         for index, item in enumerate(fitted):
             row, cell = rows[index], indices[item]
