@@ -92,7 +92,7 @@ Ported tests that no earlier run on synopses had included found three more defec
 
 | Defect | Cause | State |
 |---|---|---|
-| Three values of 1e9 among 200,000 near 50 took sums that exclude them from ±0.2% to ±24% | Sizes were relative to the mean magnitude. | See `test_outliers_do_not_widen_the_other_rows` |
+| Three values of 1e9 among 200,000 near 50 took sums that exclude them from ±0.2% to ±24% | Sizes, and the rounding of sums, are relative to the mean magnitude. | Open. The sizes now use a capped mean. |
 | A text of 60 kB in 100,000 rows failed the pilot | The pilot decoded its dictionary. | Fixed |
 | On over 32 hosts, one stray time among the newest rows makes a grouping by minute exceed the limit of buckets | Such a delta has one time bucket. | Open |
 
