@@ -19,8 +19,9 @@ import traceback
 from unittest import mock
 
 try:
-    mock.patch("draftmark.node.shard_trainer.TRAINING_NICENESS", 0).start()
-    mock.patch("draftmark.node.shard_trainer.count_training_slots", lambda: 1000).start()
+    mock.patch("draftmark.node.training_threads.TRAINING_NICENESS", 0).start()
+    for module in ("shard_trainer", "training_threads"):
+        mock.patch(f"draftmark.node.{module}.count_training_slots", lambda: 1000).start()
 except Exception:
     traceback.print_exc()
     os._exit(1)

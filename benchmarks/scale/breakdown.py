@@ -77,11 +77,11 @@ _TASKS = """
         handle.duration_s - handle.loop_cpu_s - handle.thread_elapsed_s - handle.replicate_s - handle.transfer_s
             AS slot_or_lock
     FROM timed fan_out
-    LEFT JOIN (FROM spans WHERE name = 'build_model' AND label != 'delta') job
+    LEFT JOIN (FROM spans WHERE name = 'build_model' AND label != 'BuildDelta') job
         ON (job.host, job.pid, job.id) = (fan_out.host, fan_out.pid, fan_out.parent_id)
     JOIN timed call ON (call.host, call.pid, call.parent_id) = (fan_out.host, fan_out.pid, fan_out.id)
     JOIN timed handle ON (handle.label, handle.key) = (call.label, call.key)
-    WHERE fan_out.name IN ('close_tick', 'deltas', 'train', 'combination', 'scan') AND call.name = 'call'
+    WHERE fan_out.name IN ('close_tick', 'deltas', 'reports', 'assembly', 'scan') AND call.name = 'call'
         AND handle.name = 'handle' AND coalesce(fan_out.error, call.error, handle.error) IS NULL
         AND handle.duration_s <= call.duration_s + 0.001
     QUALIFY row_number() OVER (PARTITION BY call.host, call.pid, call.id ORDER BY handle.duration_s DESC) = 1"""

@@ -20,8 +20,8 @@ _METHOD_SAMPLE_RATES = {
     "store.close_tick": 1.0,
     "store.write": 0.1,
     "build_delta": 1.0,
-    "train_piece": 1.0,
-    "combine_reports": 1.0,
+    "build_report": 1.0,
+    "assemble_file": 1.0,
     "scan_shard": 1.0,
 }
 
@@ -35,8 +35,7 @@ def _describe_scan(_: Any, scope: Any, aggregation: Any, job: Any, *__: Any) -> 
 
 
 def _describe_model(_: Any, request: Any) -> Span:
-    label = "coalesce" if request.delta_files else "delta" if request.max_bytes is None else request.queue
-    return {"label": str(label), "row_count": request.row_count}
+    return {"label": type(request.job).__name__, "row_count": request.row_count}
 
 
 _GATEWAY_PROBES = {
@@ -76,14 +75,12 @@ _NODE_PROBES = {
     ),
     "node.model_builder:ModelBuilder.build_model": Probe("build_model", 1, _describe_model),
     "node.delta_fetcher:DeltaFetcher.fetch_deltas": Probe("deltas", 1),
-    "node.piece_collector:PieceCollector.train_groups": Probe(
-        "train", 1, lambda *_, is_summary=False, **__: {"label": "summaries" if is_summary else "reports"}
+    "node.report_collector:ReportCollector.collect_reports": Probe(
+        "reports", 1, lambda _, task, *__: {"label": type(task).__name__}
     ),
-    "node.piece_collector:PieceCollector.combine_reports": Probe("combination", 1),
+    "node.model_builder:assemble_on_holders": Probe("assembly", 1),
     "node.row_pipe:RowPipe.iterate_chunks": Probe("rows"),
-    "node.report_partitions:gather_bounded": Probe("transfer"),
     "node.shard_trainer:write_task_result": Probe("transfer"),
-    "node.report_partitions:write_task_result": Probe("transfer"),
     "node.replica_host:ReplicaHost.propose": Probe("replicate"),
     "storage.wal:WriteAheadLog._write_batch": Probe("fsync", 0.05),
 }

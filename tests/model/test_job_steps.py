@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.column_types import ColumnType
+from draftmark.model.coding import samples
 from draftmark.model.fitting import files, limits, pilots
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, compute_max_row_count, reduce_synopsis
@@ -126,6 +127,18 @@ def test_rows_may_have_columns_that_the_plan_and_older_files_lack(has_plan):
     remaining = subtract_where(base, schema, rows[:6000], True, select_without_note).decode_synopsis()
     check_synopsis(remaining, rows[:6000].filter(~select_every_third(rows[:6000])))
     assert remaining.sample.columns.keys() == set(rows.column_names)
+
+
+@pytest.mark.parametrize("name", ["ordinary", "null_columns"])
+def test_sample_of_several_blocks_decodes_with_any_block_size(monkeypatch, name):
+    schema, rows = TABLES[name](np.random.default_rng(8))
+    shared, row_counts, code_rows = create_initial_plan(schema, FINE_SETTINGS), [], samples._code_rows
+    with monkeypatch.context() as patch:
+        patch.setattr(samples, "_BLOCK_VALUE_COUNT", 5000)
+        patch.setattr(samples, "_code_rows", lambda *each: row_counts.append(len(each[-1])) or code_rows(*each))
+        file = build_file(schema, shared, True, [rows])
+    check_synopsis(synopsis := file.decode_synopsis(), rows)
+    assert max(row_counts) == 5000 // len(schema.columns) < len(synopsis.sample.levels) / 4
 
 
 def test_plan_without_pilot_rows_fits_any_rows_and_expires_at_once():

@@ -23,7 +23,7 @@ from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 _HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
 _GROUP_HEDGE_AFTER_S = 5.0  # On many hosts, a new merger first opens hundreds of connections.
-_GROUP_PROBE_DELAY_S = 1.0
+_GROUP_PROBE_DELAY_S = 1.0  # On many hosts.
 _MIN_ROWS_PER_S = 200_000
 _MAX_GROUPED_ROWS_PER_NODE = 200_000  # With more, a part's fixed cost matters less than using every node.
 _RETRY_DELAY_S = 0.2
@@ -96,7 +96,7 @@ class DeltaFetcher:
         client, address = self._context.rpc_client, get_node_address(self._context, node_id)
         call = asyncio.create_task(client.call(address, BUILD_DELTA, task, deadline_s - time.monotonic()))
         try:
-            await asyncio.wait([call], timeout=_GROUP_PROBE_DELAY_S)
+            await asyncio.wait([call], timeout=_GROUP_PROBE_DELAY_S if self._has_many_hosts() else PROBE_INTERVAL_S)
             while not call.done():
                 if client.probe_silence(address):
                     raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} does not answer pings")

@@ -12,7 +12,7 @@ from draftmark.model.coding.entropy import Coder
 from draftmark.model.coding.envelope import SYNOPSIS_MAGIC, create_corruption_error, pack_envelope, unpack_envelope
 from draftmark.model.coding.lossless_tiers import choose_lossless_tiers
 from draftmark.model.coding.reference import Reference, create_reference, decode_reference, encode_reference
-from draftmark.model.coding.samples import SAMPLE_TYPES, decode_sample, encode_sample
+from draftmark.model.coding.samples import SAMPLE_TYPES, choose_block_size, decode_sample, encode_sample
 from draftmark.model.coding.tables import code_concatenated_tables
 from draftmark.model.coding.tiers import Precision, TierCoder, has_rounded_extremes
 from draftmark.model.synopsis.parts import ColumnSummary, Grid, Moment, StratumSet, Synopsis, Tier
@@ -62,6 +62,7 @@ class _Header(msgspec.Struct, array_like=True):
     sample: tuple[int, int, dict[str, tuple[int, bool]]]  # The arguments of `decode_sample`.
     sketch_sets: tuple[SketchSet, ...] = ()
     attained_sets: tuple[tuple[str, ...], ...] = ()
+    sample_block_row_count: int | None = None  # None: one block.
 
 
 def encode_synopsis(synopsis: Synopsis, precision: Precision, seed: int, reference: Reference | None = None) -> bytes:
@@ -73,7 +74,7 @@ def encode_synopsis(synopsis: Synopsis, precision: Precision, seed: int, referen
         raise ValueError(f"precision must be finite and at least 0, but is {precision}")
     shared = reference or create_reference(synopsis)
     header, encoder = _create_header(synopsis, precision, seed, shared), Coder()
-    encode_sample(encoder, synopsis.schema, synopsis.sample)
+    encode_sample(encoder, synopsis.schema, synopsis.sample, header.sample_block_row_count)
     _code_tables(encoder, synopsis, header, shared)
     return pack_envelope(SYNOPSIS_MAGIC, header, encoder, b"" if reference else shared.data)
 
@@ -97,7 +98,7 @@ def decode_synopsis(data: bytes, reference: Reference | None = None) -> Synopsis
             for columns, tiers in header.stratum_sets
         ),
         {name: _allocate_summary(each) for name, each in header.summaries.items()},
-        decode_sample(decoder, schema, *header.sample),
+        decode_sample(decoder, schema, *header.sample, header.sample_block_row_count),
         header.has_attained_extremes,
         header.sketch_sets,
         header.attained_sets,
@@ -158,6 +159,7 @@ def _create_header(synopsis: Synopsis, precision: Precision, seed: int, referenc
         (sample.level, len(sample.levels), sample_layout),
         synopsis.sketch_sets,
         tuple(columns for columns in synopsis.attained_sets if columns not in rounded_sets),
+        choose_block_size(sample),
     )
 
 
