@@ -176,6 +176,19 @@ def test_task_waits_in_order_and_only_while_its_own_queue_is_occupied():
     asyncio.run(run())
 
 
+def test_heap_is_trimmed_only_after_a_large_task(monkeypatch):
+    sizes_bytes, trimmed_sizes_bytes = [], []
+    monkeypatch.setattr(training_memory, "trim_heap", lambda: trimmed_sizes_bytes.append(sizes_bytes[-1]))
+
+    async def run_task(size_bytes):
+        async with MemoryBudget(lambda: 10 << 30).reserve_bytes("x", size_bytes):
+            sizes_bytes.append(size_bytes)
+
+    for size_bytes in (100 << 20, 1 << 30):
+        asyncio.run(run_task(size_bytes))
+    assert trimmed_sizes_bytes == [1 << 30]
+
+
 def test_rebuild_reserves_memory_for_the_keys_that_its_rows_may_have(tmp_path, monkeypatch):
     requests, build_model = asyncio.Queue(), ModelBuilder.build_model
 

@@ -9,6 +9,7 @@ from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import compute_default_key_limit
 from draftmark.controller.model_messages import BuildModelRequest, BuildPlan, BuildWindow
 from draftmark.coordinator.context import ProcessContext
+from draftmark.heap import trim_heap
 from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, MAX_SAMPLE_VALUE_COUNT
 from draftmark.tasks import Signal
 
@@ -18,6 +19,7 @@ _BUDGET_SHARE = 0.5  # Of the host's memory. The rest is for deltas, scans, repl
 _BUFFER_BYTES_PER_RAW_BYTE, _MAX_BUFFER_BYTES = 4, 256 << 20  # Of a task's decoded rows, or of its pilot sample.
 _BYTES_PER_VALUE = 24  # Three decoded copies.
 _MAX_VALUES_PER_ROW_VALUE = 0.3  # Of a file's sample and grids together.
+_MIN_TRIMMED_BYTES = 384 << 20  # After such a task, the free pages of the heap return to the system.
 _MAX_EXEMPT_BYTES = 64 << 20  # A task of this size never waits.
 
 
@@ -74,6 +76,8 @@ class MemoryBudget:
         finally:
             self._reserved_bytes[queue_name] -= size_bytes
             self._released.notify()
+            if size_bytes >= _MIN_TRIMMED_BYTES:
+                asyncio.get_running_loop().run_in_executor(None, trim_heap)
 
     def _has_capacity(self, size_bytes: int) -> bool:
         return self._reserved_bytes.total() + size_bytes <= self._get_capacity_bytes()

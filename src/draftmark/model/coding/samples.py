@@ -59,6 +59,7 @@ def decode_sample(
     level: int,
     row_count: int,
     layout: dict[str, tuple[int, bool]],
+    *,
     block_row_count: int | None = None,
 ) -> Sample:
     """`layout` has each column's index in SAMPLE_TYPES, and whether it has NULLs."""

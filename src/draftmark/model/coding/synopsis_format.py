@@ -98,7 +98,7 @@ def decode_synopsis(data: bytes, reference: Reference | None = None) -> Synopsis
             for columns, tiers in header.stratum_sets
         ),
         {name: _allocate_summary(each) for name, each in header.summaries.items()},
-        decode_sample(decoder, schema, *header.sample, header.sample_block_row_count),
+        decode_sample(decoder, schema, *header.sample, block_row_count=header.sample_block_row_count),
         header.has_attained_extremes,
         header.sketch_sets,
         header.attained_sets,

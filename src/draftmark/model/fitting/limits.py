@@ -31,7 +31,8 @@ def scale_settings(
     if max_bytes is None or max_bytes >= full_bytes:
         return settings
     scale = max(max_bytes, 1) / full_bytes
-    return replace(settings, file_share=scale * settings.file_share, grid_share=scale * settings.grid_share)
+    names = "file_share", "grid_share", "lossless_file_share"
+    return replace(settings, **{name: scale * getattr(settings, name) for name in names})
 
 
 def choose_file_limits(

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.model.coding.reference import create_reference
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, compute_max_row_count
@@ -21,7 +22,7 @@ from draftmark.model.synopsis.parts import Synopsis, Tier
 from draftmark.schema import TableSchema
 from draftmark.table_sizes import measure_decoded_table
 
-_COUNTS_FORMAT = ReportFormat(is_delta=True, host_count=1)  # Under the initial plan.
+_COUNTS_FORMAT = ReportFormat(is_delta=False, host_count=1, is_lossless=True)
 _MAX_PILOT_BYTES = 128 << 20
 # The strata are counted in a uniform sample of this many rows, or of this share if that is more.
 _MIN_COUNTED_ROW_COUNT, _MIN_COUNTED_SHARE = 4_000_000, 1 / 16
@@ -46,6 +47,16 @@ class PlanFile(NamedTuple):
     content: bytes
     window_row_count: int
     max_window_row_count: int
+
+
+def _create_counts_plan(schema: TableSchema, settings: FittingSettings) -> SharedPlan:
+    """Return the initial plan without extremes, and with a reference that each host derives from no rows."""
+    shared = create_initial_plan(schema, settings)
+    sets = (
+        replace(each, tiers=(), default=replace(each.default, has_extremes=False)) for each in shared.plan.stratum_sets
+    )
+    plan = replace(shared.plan, stratum_sets=tuple(sets))
+    return shared._replace(plan=plan, reference=create_reference(fit_synopsis(schema, plan, [])))
 
 
 def choose_counted_rate(schema: TableSchema, row_count: int, settings: FittingSettings) -> float:
@@ -82,7 +93,7 @@ def fit_pilot_report(
             parts.append(draw_pilot(schema, [rows], rate, seed ^ len(parts)))
             yield rows
 
-    counts = fit_report(schema, create_initial_plan(schema, settings), _COUNTS_FORMAT, draw_parts(), seed, settings)
+    counts = fit_report(schema, _create_counts_plan(schema, settings), _COUNTS_FORMAT, draw_parts(), seed, settings)
     with pa.ipc.new_stream(sink := pa.BufferOutputStream(), parts[0].schema, options=_WRITE_OPTIONS) as writer:
         writer.write(pa.concat_tables(parts).combine_chunks())
     return msgspec.msgpack.encode(_PilotReport(read_row_count, sink.getvalue().to_pybytes(), counts))
@@ -92,16 +103,16 @@ class Pilot:
     """The sum of the hosts' reports."""
 
     def __init__(self, schema: TableSchema, settings: FittingSettings) -> None:
-        self._initial, self._settings = create_initial_plan(schema, settings), settings
+        self._shared, self._settings = _create_counts_plan(schema, settings), settings
         self.read_row_count = 0  # From which `rows` and the rows of `counts` were drawn.
         self.rows = schema.to_arrow().empty_table()
-        self.counts = fit_synopsis(schema, self._initial.plan, [])
+        self.counts = fit_synopsis(schema, self._shared.plan, [])
 
     def add_report(self, content: bytes) -> None:
         report = msgspec.msgpack.decode(content, type=_PilotReport)
         self.read_row_count += report.read_row_count
         self.rows = pa.concat_tables([self.rows, pa.ipc.open_stream(report.rows, options=_READ_OPTIONS).read_all()])
-        self.counts = add_reports(self.counts, [report.counts], self._initial, _COUNTS_FORMAT, self._settings)
+        self.counts = add_reports(self.counts, [report.counts], self._shared, _COUNTS_FORMAT, self._settings)
 
     def estimate_counts(self) -> Synopsis:
         """Return `counts` with the totals that all rows are expected to have."""
