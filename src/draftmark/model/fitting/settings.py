@@ -4,7 +4,7 @@ import msgspec
 
 
 class FittingSettings(msgspec.Struct, frozen=True):
-    """journal/synopsis-fitting.md has the measurements behind the defaults."""
+    """journal/synopsis-fitting.md and journal/synopsis-estimate.md have the measurements behind the defaults."""
 
     pilot_row_count: int = 200_000
     max_measure_count: int = 32
@@ -17,10 +17,10 @@ class FittingSettings(msgspec.Struct, frozen=True):
     # Shares of the raw bytes.
     file_share: float = 0.0385  # A settled file also has one entry for each stratum, which this does not count.
     grid_share: float = 0.004  # The part of `file_share` for grids. Decoded, they take about 5% of the raw bytes.
-    report_share: float = 0.02  # The window reports of all reporters, beyond one entry for each stratum.
+    report_share: float = 0.03  # The window reports of all reporters, beyond one entry for each stratum.
     file_value_bytes: float = 0.64  # The expected size of one moment of one entry.
     report_value_bytes: float = 0.2
-    max_value_count: int = 200_000_000  # The moments of all entries of one plan.
+    max_value_count: int = 280_000_000  # The moments of all entries of one plan.
 
     exact_row_count: int = 8192  # A sample may always have this many rows.
     small_table_sample_count: int = 3_000_000
