@@ -94,7 +94,7 @@ class SimulatedTable:
         await execute_query(self.scope.schema, sql, AggregateSource(record_answer))
         return answers[0]
 
-    def estimate_groups(self, aggregation, confidence):
+    def estimate_groups(self, aggregation, confidence, effort):
         exact = self._scan_sample(aggregation)
         counts = pc.multiply(exact.measures[0].estimate, self.scope.row_count / _SAMPLE_ROW_COUNT)
         return GroupEstimates(exact.keys, (Interval(counts, counts, counts),), exact.group_count)

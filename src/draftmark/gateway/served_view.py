@@ -38,8 +38,7 @@ class _Contents(NamedTuple):
     model_set: ModelSet | None = None
 
     def bind_schema(self, schema: TableSchema) -> "_Contents":
-        model_set = ModelSet(schema, [run.stored for run in self.runs])
-        model_set._view.dictionaries |= self.dictionaries
+        model_set = ModelSet(schema, [run.stored for run in self.runs], self.dictionaries)
         return self._replace(schema=schema, model_set=model_set)
 
 

@@ -1,7 +1,7 @@
 """The synopses of one table at one watermark: the entry point of query answering."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import compute_quantile
 from draftmark.model.estimation.sampled_rows import decode_rows
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import TableView, collect_all_columns
+from draftmark.model.estimation.table_view import Dictionary, TableView, collect_all_columns
 from draftmark.model.estimation.top_groups import estimate_frequent_values, estimate_top_groups
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.schema import TableSchema
@@ -31,12 +31,17 @@ _MAX_SCANNED_ROW_COUNT = 1 << 16  # Complete samples up to this size are scanned
 class ModelSet:
     """Immutable and thread-safe. `models` cover disjoint rows."""
 
-    def __init__(self, schema: TableSchema, models: Sequence[StoredSynopsis]) -> None:
+    def __init__(
+        self,
+        schema: TableSchema,
+        models: Sequence[StoredSynopsis],
+        dictionaries: Mapping[str, Dictionary] | None = None,
+    ) -> None:
         # A query that waits for a watermark can get models with columns that were added after it was planned.
         columns = max([schema.columns, *(model.schema.columns for model in models)], key=len)
         self.schema = replace(schema, columns=schema.columns + columns[len(schema.columns) :])
         self.models = [model for model in models if model.row_count]
-        self._view = TableView(self.schema, self.models)
+        self._view = TableView(self.schema, self.models, dictionaries)
         self._is_complete = not any(model.level for model in self.models)
         self.diagnostics: dict[str, float] = {}
 

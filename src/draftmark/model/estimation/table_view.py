@@ -1,6 +1,6 @@
 """The synopses of one table, with common codes for the values of their categories."""
 
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -52,7 +52,13 @@ def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, D
 
 
 class TableView:
-    def __init__(self, schema: TableSchema, synopses: Sequence[StoredSynopsis]) -> None:
+    def __init__(
+        self,
+        schema: TableSchema,
+        synopses: Sequence[StoredSynopsis],
+        dictionaries: Mapping[str, Dictionary] | None = None,
+    ) -> None:
+        """`dictionaries` are from `unite_listed_dictionaries`. Any other is united when a query needs it."""
         self.schema, self.synopses = schema, synopses
         self.row_count = sum(stored.row_count for stored in synopses)
         self.unlisted_columns, self._regrouped_columns = set[str](), set[str]()
@@ -64,7 +70,7 @@ class TableView:
             names = stored.column_names & (set(stored.schema.group_columns) ^ set(schema.group_columns))
             self._regrouped_columns |= {n for n in names if schema.get_column(n).storage_type is not StorageType.TEXT}
         self._shared: dict[tuple[Any, ...], Any] = {}
-        self.dictionaries: dict[str, Dictionary] = {}  # The creator may add those of `unite_listed_dictionaries`.
+        self._dictionaries = dict(dictionaries or {})
 
     def get_shared(self, compute: Callable[..., _Result], *arguments: Hashable) -> _Result:
         """Return `compute(self, *arguments)`, which all queries of the view share and must not modify."""
@@ -73,11 +79,11 @@ class TableView:
         return self._shared[key]  # type: ignore[no-any-return]
 
     def get_dictionary(self, name: str) -> Dictionary:
-        if name not in self.dictionaries:
+        if name not in self._dictionaries:
             storage_type = self.schema.get_column(name).storage_type
             value_type = pa.string() if storage_type is StorageType.TEXT else ARROW_TYPES[storage_type]
-            self.dictionaries.setdefault(name, _unite_dictionaries(self.synopses, name, value_type))
-        return self.dictionaries[name]
+            self._dictionaries.setdefault(name, _unite_dictionaries(self.synopses, name, value_type))
+        return self._dictionaries[name]
 
     def is_category(self, name: str) -> bool:
         return name in self.schema.group_columns or self.schema.get_column(name).storage_type is StorageType.TEXT
