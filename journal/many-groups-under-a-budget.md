@@ -23,6 +23,9 @@ load average was 24 to 27 on 32 vCPUs. The means are those of three runs; the ot
 With the full budget of 20M rows and no limit on contenders, one run took 27.3, 26.0, 26.5 and 25.1 ms: only a busy gateway gains.
 In batches of 20 queries, which keeps the caches warmer, the last version took 8.8 to 10.1 ms.
 
+The same rows with four separate deltas, as under ingest, took 13.9, 14.5 and 13.6 ms in such batches, at a load average of 50. A filter on
+carriers selects scattered pairs, each of which took a whole vector: 330 ns. Gathering 16 of them into one gave 13.7, 13.5 and 12.6 ms.
+
 ## Unread cells
 
 Whether a cell is read depends only on the grids, so its interval stays valid: it is the hard limits. The size that decides is the

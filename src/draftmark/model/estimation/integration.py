@@ -1,10 +1,10 @@
 """Integrates the grids of one synopsis over each slice: the features' totals, a model estimate and hard limits.
 
-Each formula is evaluated for a vector of consecutive strata of one tier.
+Each formula is evaluated for a vector of strata of one tier.
 """
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -36,7 +36,7 @@ from draftmark.model.estimation.source_table import (
     get_time_profile,
     get_value,
 )
-from draftmark.model.estimation.stored_grids import ABSENT, BINS, TOTALS, StoredGrids
+from draftmark.model.estimation.stored_grids import ABSENT, BINS, TOTALS
 from draftmark.model.estimation.time_windows import (
     INNER,
     MAX_PIECE_COUNT,
@@ -54,6 +54,7 @@ from draftmark.model.vectors import (
     allocate_stack,
     broadcast,
     count_lanes,
+    gather_vector,
     load_vector,
     prefetch_item,
     select,
@@ -64,6 +65,7 @@ _ROUNDING_SHARE = 2.0**-47  # Of a stratum's sum of magnitudes. It bounds the er
 _MAX_EXACT_INTEGER = 2.0**53
 _MIN_ROW_COUNT = 1e-6  # The table's shares may deny a slice any row, but only its sample can show that.
 _NOISE_LIMIT = 6.0  # In standard deviations. A sum of uniform errors exceeds it with a probability below 2e-8.
+_MAX_CONSECUTIVE_SPAN = 3 * LANE_COUNT  # Selected strata that are further apart are gathered into one vector.
 _IN_TOTALS = 4  # The row of the scratch array after those of the classes of bins.
 _SUMS_SHAPE = (5, 4, 3)  # [class, target or NOISE, part of the time range]
 _FEATURES_SHAPE = (FIRST_FILTER_FEATURE + 2 * MAX_CONTROL_COUNT, NOISE + 1)
@@ -75,13 +77,20 @@ _SUMS_BYTES, _FEATURES_BYTES, _OUTPUTS_BYTES = (
 )
 
 
-@compile_helper
-def _load_strata(grids: StoredGrids, index: int) -> Vector:
-    return load_vector(grids.values.ctypes.data, index, np.float64)
+class _GridReader(NamedTuple):
+    address: Any  # Of `StoredGrids.values`.
+    offsets: Any  # The address of each lane's distance from the first stratum, or 0 if the strata are consecutive.
 
 
 @compile_helper
-def _read_rows(grids: StoredGrids, kind: int, index: int, low: int, high: int) -> Vector:
+def _load_strata(grids: _GridReader, index: int) -> Vector:
+    if grids.offsets:
+        return gather_vector(grids.address + 8 * index, load_vector(grids.offsets, 0, np.uint32), np.float64)
+    return load_vector(grids.address, index, np.float64)
+
+
+@compile_helper
+def _read_rows(grids: _GridReader, kind: int, index: int, low: int, high: int) -> Vector:
     return (
         _load_strata(grids, index + high) - _load_strata(grids, index + low)
         if kind == BINS
@@ -91,7 +100,7 @@ def _read_rows(grids: StoredGrids, kind: int, index: int, low: int, high: int) -
 
 @compile_helper
 def _read_parts(
-    grids: StoredGrids,
+    grids: _GridReader,
     value: ValueColumn,
     tier: Any,
     window: Any,
@@ -169,7 +178,7 @@ def _widen_range(limits: np.ndarray, low: float, high: float) -> None:
 
 @compile_helper
 def _bound_rounding(
-    grids: StoredGrids, value: ValueColumn, tier: Any, stratum: int, extremes: tuple, used: tuple[Vector, Vector]
+    grids: _GridReader, value: ValueColumn, tier: Any, stratum: int, extremes: tuple, used: tuple[Vector, Vector]
 ) -> Vector:
     """Bound the errors of the prefix sums, and of adding the `used` (rows, sum) one by one."""
     (low, high), (used_count, used_sum) = extremes, used
@@ -186,7 +195,7 @@ def _bound_rounding(
 
 @compile_helper
 def _integrate_strata(
-    grids: StoredGrids,
+    grids: _GridReader,
     filters: Filters,
     value: ValueColumn,
     tier: Any,
@@ -226,7 +235,16 @@ def _integrate_strata(
         _clear_sums(sums, 0, _IN_TOTALS)
         for step in range(steps.count):
             rows_range = steps.rows[step], steps.rows[step + 1]
-            _read_parts(grids, value, tier, window, BINS, stratum, rows_range, sums[steps.classes[step]])
+            _read_parts(
+                _GridReader(grids.address, np.int64(0)),
+                value,
+                tier,
+                window,
+                BINS,
+                stratum,
+                rows_range,
+                sums[steps.classes[step]],
+            )
         for target in range(NOISE + 1):
             total, features[feature, target], features[feature + 1, target] = _weigh_classes(
                 sums, target, bins.control_shares, steps
@@ -389,7 +407,7 @@ def _integrate_source(
     feature_lanes = view_array(features, 0.0, (_FEATURES_SHAPE[0], _FEATURES_SHAPE[1], LANE_COUNT))
     output_lanes = view_array(outputs, 0.0, (_OUTPUT_COUNT, LANE_COUNT))
     (strata, groups), has_filter = selection[:2], False
-    is_outline = len(outlines) > 0
+    is_outline, offsets = len(outlines) > 0, view_array(allocate_stack(VECTOR_BYTES), np.uint32, (LANE_COUNT,))
     is_unfiltered = selection.sample_rate < 1 and not is_outline  # A complete sample is more exact than rounded sums.
     for index, column in enumerate(filters.columns):
         has_filter |= column.range_count > 0 and index < len(filters.steps)
@@ -419,20 +437,22 @@ def _integrate_source(
                 grids.bucket_edges, profile, tier, ranges, range_index, piece, window
             ):
                 continue
-            first_stratum, has_rows = -LANE_COUNT, False
+            first_stratum, first_index, stop_index, is_gathered, has_rows = 0, first, first, False, False
             for index in range(first, stop):
-                stratum, cell = (
-                    int(strata[np.uint64(index)]),
-                    np.uint64(groups[np.uint64(index)] * ranges.group_count + time_group),
-                )
-                if stratum >= first_stratum + LANE_COUNT:
-                    first_stratum, has_rows = (
-                        stratum,
-                        _integrate_strata(grids, filters, value, tier, window, stratum, not is_outline, scratch),
+                stratum = int(strata[np.uint64(index)])
+                if index >= stop_index if is_gathered else index == first or stratum >= first_stratum + LANE_COUNT:
+                    first_stratum, first_index, stop_index = stratum, index, min(index + LANE_COUNT, stop)
+                    is_gathered = window.bin_level < 0 and strata[stop_index - 1] - stratum > _MAX_CONSECUTIVE_SPAN
+                    for position in range(LANE_COUNT * is_gathered):
+                        offsets[position] = strata[np.uint64(min(index + position, stop - 1))] - stratum
+                    reader = _GridReader(
+                        np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered
                     )
+                    has_rows = _integrate_strata(reader, filters, value, tier, window, stratum, not is_outline, scratch)
                 if not has_rows:
                     continue
-                lane = np.uint64(stratum - first_stratum)
+                cell = np.uint64(groups[np.uint64(index)] * ranges.group_count + time_group)
+                lane = np.uint64(index - first_index if is_gathered else stratum - first_stratum)
                 if is_outline:
                     _add_outline(window, output_lanes[:, lane], outlines[cell])
                     continue
