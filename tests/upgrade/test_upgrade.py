@@ -70,7 +70,8 @@ def check_model_answers(session, expected_rows):
                     is_covered = (low is None or low <= truth + tolerance) and (
                         high is None or truth - tolerance <= high
                     )
-                    assert is_covered or "WHERE TRUE" not in sql or "SELECT lane" not in sql, (sql, row)
+                    if "WHERE TRUE" in sql and "SELECT lane" in sql:
+                        assert is_covered and value == pytest.approx(truth, rel=1e-9), (sql, row)
                     outcomes.append(is_covered)
                     errors += [abs((value or 0) / truth - 1)] if abs(truth) >= 100 else []
     median_error = sorted(errors)[len(errors) // 2]

@@ -5,6 +5,7 @@ import numpy as np
 from draftmark.model.synopsis.parts import Synopsis, Tier
 
 _EXTRA_VALUE_BYTES = 4.0  # About what a lossless sum or extreme takes more than a rounded one.
+_MIN_BUDGET_ROW_COUNT = 200_000  # A smaller synopsis gets the bytes of this many rows, which are a few tens of KB.
 
 
 def _count_values(tier: Tier, measure_count: int) -> int:
@@ -21,5 +22,5 @@ def choose_lossless_tiers(synopsis: Synopsis, raw_share: float) -> set[Tier]:
         if tier.totals.noise is None and tier.totals.values.shape[3] > 1
     }
     tiers = sorted(costs, key=lambda tier: costs[tier] / max(abs(tier.totals.values[..., 0].sum()), 1))
-    max_bytes = raw_share * synopsis.schema.raw_row_bytes * synopsis.row_count
+    max_bytes = raw_share * synopsis.schema.raw_row_bytes * max(synopsis.row_count, _MIN_BUDGET_ROW_COUNT)
     return set(tiers[: np.cumsum([costs[tier] for tier in tiers]).searchsorted(max_bytes, "right")])
