@@ -53,6 +53,13 @@ cells with 10,000+ / 100,000+ rows.
 The second state's files took 28 MB, and the third's 41 MB. Deleting 1,957 rows from that one file took 15 s, of which the
 subtraction took 7 s: its time follows the file, and no longer the rows.
 
+## Deletions and jobs take turns
+
+A deletion discards the results of running jobs, and new ones waited while it was pending. An independent test showed that this starved
+them. Beside back-to-back deletions, 7.1M rows got no window in 90 s. `OPTIMIZE TABLE` took 8 s alone, and over 60 s beside a deletion every 2 s.
+Now the jobs that are due when a deletion ends, and a pending `OPTIMIZE TABLE`, finish before the next deletion starts. A single
+deletion still waits for nothing. Only the served view is optimized, since both pipelines had been fitting the whole table.
+
 ## Upgrades
 
 The first version rebuilt the old manifest's ranges, newest first. That was wrong for the usual case: 0.4.0 settles an idle table
@@ -62,6 +69,6 @@ the segments' statistics for each part's event times. A table without a time col
 ## Limits
 
 - The passes for a settled plan precede the first rebuild, and read the whole table.
-- A range without a time column and with over 48M sampled values gets a lower sampling rate, and so does its table.
+- A range without a time column and with over 32M sampled values gets a lower sampling rate, and so does its table.
 - A column that is added to a large table is mostly NULL in the next plan's pilot sample, so its bins are poor until a later plan.
 - A deleted text can stay in the dictionaries of plans and files until `OPTIMIZE TABLE`.

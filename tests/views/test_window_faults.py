@@ -194,6 +194,31 @@ def test_deletion_keeps_the_later_rows_that_match_its_condition(tmp_path, monkey
     run_scenario(tmp_path, scenario)
 
 
+@pytest.mark.parametrize("has_optimize", [False, True])
+def test_consecutive_deletions_do_not_starve_other_jobs(tmp_path, monkeypatch, has_optimize):
+    async def scenario(cluster):
+        await (table := ObservedTable(monkeypatch)).create(cluster)
+        await table.suspend_window()
+        async with open_sql_runner(cluster) as run_sql:
+            statements = [asyncio.create_task(run_sql("OPTIMIZE TABLE events"))] if has_optimize else []
+            await table.wait_for_table(lambda view: view.settled_plan or not has_optimize)
+            with suspend_rebuilds(monkeypatch):
+                first = asyncio.create_task(run_sql("DELETE FROM events WHERE lane = '1'"))
+                await table.wait_for_table(lambda view: view.successor)
+                statements.append(asyncio.create_task(run_sql("DELETE FROM events WHERE lane = '2'")))
+                await table.wait_for_table(lambda _: cluster.context.topology.tables["events"].deletion_count == 2)
+                table.merger_ids.clear()
+            await first
+            view = await table.wait_for_table(lambda view: view.deletions.count == 2 or table.merger_ids)
+            assert view.deletions.count == 1 and not view.successor
+            table.resumed.set()
+            await asyncio.gather(*statements)
+            assert len(await table.list_window_rows()) == 2 - has_optimize and len(table.merger_ids) == 1
+            await table.check_rows(run_sql)
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
 def test_remaining_rows_are_fitted_again_if_the_subtraction_keeps_failing(tmp_path, monkeypatch):
     monkeypatch.setattr(retention, "GRACE_PERIOD_S", 0.3)
     monkeypatch.setattr(hosted_replica, "PURGE_INTERVAL_S", 0.2)

@@ -420,7 +420,7 @@ class Publisher:
         errors = {
             table_id: error
             for table_id, tick in report.optimize_ticks.items()
-            if (error := self._updater.request_optimize(self._manifest, table_id, tick))
+            if (error := self._updater.request_optimize(table_id, tick))
         }
         if self._staged is None or self._staged[1].digest == report.staged_digest:
             await self._staging_changed.wait(POLL_INTERVAL_S)

@@ -132,10 +132,9 @@ class TableUpdater:
             await pipeline.trainer.close()
             await pipeline.deltas.close()
 
-    def request_optimize(self, manifest: Manifest, table_id: str, tick: int) -> tuple[int, str] | None:
-        """Gateways repeat a request, so it follows the table's newest version."""
-        pipeline = self._successors if manifest.tables.get(table_id, TableView()).successor else self._served
-        return pipeline.trainer.request_optimize(table_id, tick)
+    def request_optimize(self, table_id: str, tick: int) -> tuple[int, str] | None:
+        """The request waits until the table has no successor."""
+        return self._served.trainer.request_optimize(table_id, tick)
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
         settings, self._budget_coarsenings = self._context.topology.settings, {}
@@ -280,6 +279,7 @@ class TableUpdater:
             self._served.cancel_jobs(schema.table_id)
         self._successors.cancel_jobs(schema.table_id)
         if successor.deletions.count > table.deletions.count:
+            self._served.trainer.start_turn(schema.table_id)
             successor = replace(successor, deletions=replace(successor.deletions, effective_tick=cut.tick))
         return replace(successor, models=tuple(replace(model, base=None) for model in successor.models))
 
@@ -288,6 +288,7 @@ class TableUpdater:
         newest = table.successor or table
         is_needed = schema.deletion_count > newest.deletions.count or has_shorter_retention(schema, newest)
         is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
+        is_blocked = is_blocked or self._served.trainer.has_turn(schema.table_id)
         is_changing = is_needed or table.successor
         overdue_tick = 0 if is_changing else self._served.find_overdue_tick(schema, table, cut)
         if (is_needed or overdue_tick) and not is_blocked:

@@ -132,6 +132,14 @@ def _restore_job(record: JobRecord, models: tuple[ModelRecord, ...]) -> Training
 
 
 @dataclass
+class _Turn:
+    """The work that was due when a deletion ended. The next deletion, which would discard it again, waits for it."""
+
+    optimize_tick: int
+    jobs: list[_RunningJob] | None = None  # None until they have been started.
+
+
+@dataclass
 class _TableState:
     jobs: list[_RunningJob] = field(default_factory=list)
     retries: dict[JobKind, JobRetries] = field(default_factory=lambda: defaultdict(JobRetries))
@@ -140,6 +148,17 @@ class _TableState:
     requested_tick: int = 0
     optimize_error: tuple[int, str] | None = None  # The last request that failed.
     scheduling_error: str | None = None  # Of the last tick.
+    turn: _Turn | None = None
+
+    def advance_turn(self) -> bool:
+        """Call this after each tick's jobs have started. Return whether the turn has just ended."""
+        if (turn := self.turn) is None:
+            return False
+        turn.jobs = [running for running in self.jobs if turn.jobs is None or running in turn.jobs]
+        is_stuck = self.scheduling_error or any(retries.is_stuck for retries in self.retries.values())
+        if is_stuck or not (turn.jobs or 0 < turn.optimize_tick == self.optimize_tick):
+            self.turn = None
+        return self.turn is None
 
     @contextlib.contextmanager
     def record_scheduling_error(self, schema: TableSchema) -> Iterator[None]:
@@ -189,6 +208,13 @@ class Trainer:
         self._cancel_jobs(self._tables[table_id], lambda _: True)
         self._tables[table_id].retries.clear()
         self._tables[table_id].has_resumed_jobs = True
+        self._tables[table_id].turn = None
+
+    def start_turn(self, table_id: str) -> None:
+        self._tables[table_id].turn = _Turn(self._tables[table_id].optimize_tick)
+
+    def has_turn(self, table_id: str) -> bool:
+        return self._tables[table_id].turn is not None
 
     def apply_results(self, schema: TableSchema, table: TableView, cut: Cut) -> TableView:
         """Swap in the finished models that gateways can load in time, and announce the others."""
@@ -288,6 +314,9 @@ class Trainer:
                 node_counts[node_id] += 1
                 with state.record_scheduling_error(policy.schema):
                     start_job(job, policy, node_id, uuid.uuid4().hex)
+        for table_id, table in manifest.tables.items():
+            if self._tables[table_id].advance_turn() and schemas[table_id].deletion_count > table.deletions.count:
+                self._expedite_tick()
 
     def can_serve_models(self, models: Sequence[ModelRecord]) -> bool:
         """Return whether the gateways have loaded the announced `models`, can load them in time, or have timed out."""
@@ -320,10 +349,15 @@ class Trainer:
         if table.is_behind:  # The missing deltas are still being built.
             kinds -= {JobKind.REBUILD, JobKind.SETTLED_PLAN}
         # A deletion discards the results of running jobs, and cannot subtract from a file that also has later rows.
-        is_deleting = policy.schema.deletion_count > table.deletions.count
-        if is_deleting and sum(each.kind is ModelKind.DELTA for each in table.models) <= _MAX_POSTPONED_DELTA_COUNT:
-            kinds.difference_update(_JOINING_KINDS)
-        optimize_tick = state.optimize_tick if state.optimize_tick <= policy.cut.min_tick else 0
+        deletions = table.deletions
+        is_deleting = policy.schema.deletion_count > deletions.count or (
+            deletions.count and not deletions.effective_tick
+        )
+        is_postponed = is_deleting and not state.turn
+        if is_postponed and sum(each.kind is ModelKind.DELTA for each in table.models) <= _MAX_POSTPONED_DELTA_COUNT:
+            kinds -= {JobKind.PLAN, *_JOINING_KINDS}
+        can_optimize = not (is_postponed or table.successor) and state.optimize_tick <= policy.cut.min_tick
+        optimize_tick = state.optimize_tick if can_optimize else 0
         if optimized := policy.list_optimized_models(optimize_tick):
             rows = join_ranges(optimized)
             self._cancel_jobs(state, lambda job: job.kind in _JOINING_KINDS and job.rows.overlaps_range(rows))
