@@ -75,20 +75,26 @@ def measure_cpu_s():
     return np.array([time.process_time(), sum(sum(child.cpu_times()[:4]) for child in children)])
 
 
+def count_runs(runs):
+    """Return the number of runs, and of those without bins, which are runs of deltas."""
+    return len(runs), sum(not run.stored.synopsis.structure.columns for run in runs)
+
+
 async def follow_stream(stream, cache_directory, budget_bytes, tick_count, barrier):
     topology = SimpleNamespace(tables={"t": stream.schema}, settings=SimpleNamespace(model_budget_bytes=budget_bytes))
     config = SimpleNamespace(cache_directory=cache_directory, loads_models_lazily=False)
     is_loaded, table_id, tick, loaded = asyncio.Event(), stream.schema.table_id, 0, None
     cache = ModelCache(SimpleNamespace(gateway_config=config, topology=topology), lambda _: is_loaded.set())
-    samples, delays_s = [], []
+    samples, delays_s, run_counts = [], [], []
 
     async def run_background():
         for step in itertools.count():
             started_s = time.monotonic()
             await asyncio.sleep(0.01)
             delays_s.append(time.monotonic() - started_s - 0.01)
-            if step % 25 == 0:
+            if step % 20 == 0:
                 cache.start_compactions(tick)
+                run_counts.append(count_runs(loaded.tables[table_id].runs))
             if step % 500 == 0:
                 deletions.append(asyncio.create_task(cache.delete_unused_files([loaded])))
 
@@ -108,7 +114,7 @@ async def follow_stream(stream, cache_directory, budget_bytes, tick_count, barri
     core_counts = (measure_cpu_s() - start_cpu_s) / (time.monotonic() - start_s)
     background.cancel()
     await cache.close()
-    return samples, core_counts, np.quantile(delays_s, [0.99, 1])
+    return samples, core_counts, np.quantile(delays_s, [0.99, 1]), np.mean(run_counts, axis=0)
 
 
 def run_process(stream, results, *arguments):
@@ -135,11 +141,15 @@ def main(cache_directory, path, process_count, duration_s, budget_bytes, core_co
     arguments = stream, results, cache_directory, budget_bytes, duration_s // _TICK_S, barrier
     for _ in range(process_count):
         context.Process(target=run_process, args=arguments).start()
-    samples, core_counts, delays_s = map(np.array, zip(*(results.get() for _ in range(process_count)), strict=True))
+    reports = [results.get() for _ in range(process_count)]
+    samples, core_counts, delays_s, mean_run_counts = map(np.array, zip(*reports, strict=True))
     latencies_s, run_counts, sizes = samples.max(axis=0).T
     print(f"first view: {latencies_s[0]:.2f} s, {run_counts[0]:.0f} runs, {sizes[0] / 1e6:,.0f} MB")
     print("tick to servable in every process, ms: median, p90, max", np.quantile(latencies_s[1:], [0.5, 0.9, 1]) * 1e3)
-    print(f"runs: mean {run_counts[1:].mean():.1f}, max {run_counts[1:].max():.0f}; max {sizes.max() / 1e6:,.0f} MB")
+    print(
+        f"runs at a tick: mean {run_counts[1:].mean():.1f}, max {run_counts[1:].max():.0f}; max {sizes.max() / 1e6:,.0f} MB"
+    )
+    print("runs, mean over time: all, of deltas", mean_run_counts.mean(axis=0).round(2))
     print("cores of the host: gateways, workers", core_counts.sum(axis=0).round(3))
     print("event loop delay, ms: p99, max", (delays_s.max(axis=0) * 1e3).round(1))
     print(f"on disk: {sum(file.stat().st_size for file in cache_directory.rglob('*')) / 1e6:,.0f} MB")

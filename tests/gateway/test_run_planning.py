@@ -135,6 +135,14 @@ def test_stream_has_few_runs_at_a_bounded_cost(window_tick_count):
     assert max(outcome.inline_costs_s) < 0.2 and outcome.core_count < 0.9
 
 
+def test_busy_host_adds_each_delta_to_the_earlier_ones_before_its_publication():
+    deltas = create_deltas(0, 10)
+    files, runs = list_files(deltas), [create_run(deltas[:9]), create_run(deltas[9:])]
+    assert not files.plan_compaction(runs, (), 9 * TICK_US)[1]
+    (job,) = files.plan_compaction(runs, (), 9 * TICK_US, planning.BUSY_BOUNDARY_CORE_COUNT)[1]
+    assert job.span == Span(0, 10)
+
+
 def test_no_tick_waits_for_the_run_that_retention_shortens():
     outcome = simulate_stream(500, 8, retention_us=200 * TICK_US)
     assert max(outcome.inline_costs_s) < 0.2 and np.mean(outcome.run_counts[200:]) < 12

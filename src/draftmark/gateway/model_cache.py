@@ -130,15 +130,15 @@ class ModelCache:
         await self._store.release_unused()
         await self.files.retain_model_files(_collect_digests(manifests))
 
-    def start_compactions(self, tick: int) -> None:
-        """`tick` is the watermark. All processes get the same ones, so they start the same builds."""
+    def start_compactions(self, tick: int, is_busy: bool = False) -> None:
+        """`tick` is the watermark. All processes get the same arguments, so they start the same builds."""
         self._tick = tick
         tables = [table for table in self._tables.values() if not table.is_compact]
-        core_count = planning.BOUNDARY_CORE_COUNT / max(len(tables), 1)
+        core_count = planning.BUSY_BOUNDARY_CORE_COUNT if is_busy else planning.BOUNDARY_CORE_COUNT
         for table in tables:
             if not table.is_compacting:
                 table.is_compacting = True
-                self._start_task(self._compact_table(table, tick, core_count))
+                self._start_task(self._compact_table(table, tick, core_count / len(tables)))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._tasks.add(task := asyncio.create_task(coroutine))
@@ -216,7 +216,7 @@ class ModelCache:
         try:
             async with table.lock:
                 await table.runs.refresh_listing()
-                if (inputs := (tick, table.files, table.runs.get_state())) == table.planned_inputs:
+                if (inputs := (tick, core_count, table.files, table.runs.get_state())) == table.planned_inputs:
                     return
                 is_served = await self._serve_best_runs(table)
                 table.planned_inputs = inputs if is_served else None

@@ -37,7 +37,7 @@ MIN_COORDINATOR_TIMEOUT_S = 1.0  # For the reads that every answer needs, whatev
 _TABLE_LOAD_TIMEOUT_S = 0.1  # A published view is then served, and only the queries of its unloaded tables wait.
 _TICK_READ_INTERVAL_S = 1.0
 _CLEANUP_INTERVAL_S = 5.0
-_COMPACTION_INTERVAL_S = 0.25
+_COMPACTION_INTERVAL_S = 0.2
 _RETRY_DELAY_S = 0.2
 _MONOTONIC_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)  # CLOCK_BOOTTIME includes suspension.
 
@@ -341,7 +341,7 @@ class ViewCache:
     async def _compact_models(self) -> None:
         while True:
             await asyncio.sleep(_COMPACTION_INTERVAL_S)
-            self._models.start_compactions(self._tick)
+            self._models.start_compactions(self._tick, self.has_busy_gateway)
 
     async def _delete_unused_files(self) -> None:
         while True:

@@ -16,7 +16,8 @@ from draftmark.model.fitting.settings import FittingSettings
 
 MAX_RUN_SHARE = 0.25  # Of the host's budget, since a run and its replacement are mapped together for a while.
 MAX_INLINE_COST_S = 0.05  # Of a merge for which the watermark waits.
-BOUNDARY_CORE_COUNT = 0.2  # Of CPU that merging may spend to remove one boundary between runs.
+# The CPU that merging may spend to remove one boundary between runs, which costs each query about 1 ms.
+BOUNDARY_CORE_COUNT, BUSY_BOUNDARY_CORE_COUNT = 0.2, 1.2
 
 _RUN_BYTES_PER_FILE_BYTE, _MIN_RUN_BYTES = 12, 200_000
 _TARGET_SHARE, _RESIZE_SHARE = 0.7, 0.75  # Of a table's budget.
@@ -231,7 +232,9 @@ class TableFiles:
             return any(start_tick < busy_end and busy_start < end_tick for busy_start, busy_end in busy_ranges)
 
         def is_due(older: Span, newer: Span, added_cost_s: float) -> bool:
-            joined, age_s = Span(older.start, newer.stop), (tick - self.records[newer.start].rows.start.tick) / 1e6
+            # A staged view's files end after `tick`, and their merge need not wait for its publication.
+            age_s = (max(tick, self.records[-1].rows.end.tick) - self.records[newer.start].rows.start.tick) / 1e6
+            joined = Span(older.start, newer.stop)
             # Stand-ins cannot be merged, so they accumulate while a long build has the files that replace them.
             new_cost_s = missing_costs_s[joined.stop] - missing_costs_s[joined.start]
             is_allowed = not new_cost_s or self.predict_cost_s(joined) <= new_cost_s + _MAX_STAND_IN_DELAY_S
