@@ -146,9 +146,8 @@ def main(cache_directory, path, process_count, duration_s, budget_bytes, core_co
     latencies_s, run_counts, sizes = samples.max(axis=0).T
     print(f"first view: {latencies_s[0]:.2f} s, {run_counts[0]:.0f} runs, {sizes[0] / 1e6:,.0f} MB")
     print("tick to servable in every process, ms: median, p90, max", np.quantile(latencies_s[1:], [0.5, 0.9, 1]) * 1e3)
-    print(
-        f"runs at a tick: mean {run_counts[1:].mean():.1f}, max {run_counts[1:].max():.0f}; max {sizes.max() / 1e6:,.0f} MB"
-    )
+    print(f"runs at ticks: mean {run_counts[1:].mean():.1f}, max {run_counts[1:].max():.0f}")
+    print(f"most mapped: {sizes.max() / 1e6:,.0f} MB")
     print("runs, mean over time: all, of deltas", mean_run_counts.mean(axis=0).round(2))
     print("cores of the host: gateways, workers", core_counts.sum(axis=0).round(3))
     print("event loop delay, ms: p99, max", (delays_s.max(axis=0) * 1e3).round(1))

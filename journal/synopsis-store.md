@@ -56,6 +56,11 @@ under one plan, with the simulation of `tests/gateway/test_run_planning.py`:
 | 0.4 | 5.2; 1.12 | 5.1; 0.91 | 5.1; 0.88 | 6.6; 1.24 |
 | 0.8 | 5.1; 1.37 | 4.6; 1.34 | 5.2; 1.03 | 6.5; 1.55 |
 
+At 1,000 queries/s a boundary costs a host about a core, so the rate is 1.2 while any gateway of the cluster is busy. All
+processes get that flag from the controller, and so choose the same merges. With 7 to 9 deltas in the view, the benchmark below
+had 2.4 runs of deltas and 8.0 in all at the rate 0.2, for 1.04 cores. At 1.2 it had 1.8 and 7.1, for 1.72 cores. Those are
+means over time, at a load average of about 80.
+
 Up to two older plans add a run each, since adding files of different plans loses resolution.
 
 - **Stand-ins.** Runs of deltas answer for the window that replaces them until it is built. They must have the same cuts, row
