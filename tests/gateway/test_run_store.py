@@ -5,6 +5,8 @@ import contextlib
 import gc
 import itertools
 import os
+import shutil
+import signal
 from types import SimpleNamespace
 
 import numpy as np
@@ -174,6 +176,14 @@ async def test_restart_reuses_only_intact_runs(host, monkeypatch, damage):
     assert len(host.built_digests) == 1 + (damage != "none")
 
 
+async def test_deleted_cache_directory_is_created_again(host):
+    cache, records = host.start_process(), [host.create_record(tick, tick + 1) for tick in range(2)]
+    await load_view(cache, records[0])
+    shutil.rmtree(host.directory)
+    assert_lane_counts(await load_view(cache, *records), 0, 2)
+    assert os.listdir(host.directory / "models").count(records[1].file.digest) == 1
+
+
 async def test_full_disk_keeps_runs_in_memory(host, monkeypatch):
     def fail_write(*_):
         raise OSError(28, os.strerror(28))
@@ -252,15 +262,16 @@ def test_gateway_survives_its_workers_which_end_with_it(tmp_path):
         def insert_and_list_workers():
             watermark, row_count = sessions[0].insert_columns(table, x=[1]), next(counter)
             for session in sessions:
-                answer = session.run_query(f"SELECT SUM(x) FROM {table}", mode="model", min_watermark=watermark)
+                sql = f"SELECT SUM(x) FROM {table}"
+                answer = session.run_query(sql, mode="model", min_watermark=watermark, timeout_ms=30_000)
                 assert answer["rows"] == [[row_count] * 3]
             return [worker for server in servers for worker in server.children() if worker.status() != "zombie"]
 
-        for _ in range(2):
+        for signal_number in (signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL):
             victims = insert_and_list_workers()
             assert victims
             for worker in victims:
-                worker.kill()
+                worker.send_signal(signal_number)
         servers[0].kill()
         gateways[1].kill()
         del sessions[1]

@@ -7,6 +7,8 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 from draftmark.coordinator.context import ProcessContext
@@ -89,7 +91,7 @@ class HostCache:
             self._bypass_until_s = 0.0  # The cache may have what no node serves.
         lock_timeout_s = _LOCK_TIMEOUT_S + min(size_bytes / _LOCK_BYTES_PER_S, _MAX_EXTRA_LOCK_S)
         try:
-            async with hold_slot(path, 1, lock_timeout_s, timeout_s, is_exempt=path.exists):
+            async with hold_slot(path, 1, lock_timeout_s, timeout_s, partial(_prepare_path, path)):
                 if (cached := await self.access_disk(size_bytes, store.map_file, key)) is not None:
                     return cached
                 content = await produce()
@@ -120,6 +122,13 @@ class HostCache:
         self.fetched_bytes += len(content)
         self.fetched_wire_bytes += download.wire_bytes
         return content
+
+
+def _prepare_path(path: Path) -> bool:
+    """Return whether `path` exists. If not, create its directory, which may have been deleted."""
+    if not (is_present := path.exists()):
+        path.parent.mkdir(parents=True, exist_ok=True)
+    return is_present
 
 
 def _compute_timeout_s(size_bytes: int) -> float | None:

@@ -37,7 +37,6 @@ ResultT = TypeVar("ResultT")
 
 _WORKER_COUNT = 4  # Of each size class, so that a tick never waits for a long build.
 _MIN_LONG_COST_S = 1.0
-_BUILD_TIMEOUT_S, _BUILD_TIMEOUT_FACTOR = 60.0, 100
 _TAKEOVER_DELAY_S = 0.02  # A process that has not built lately yields to one that has a running worker.
 _RECENT_BUILD_S = 10.0
 
@@ -147,9 +146,8 @@ class TableRuns:
         async def build_run() -> memoryview:
             nonlocal is_builder
             is_builder, contents = True, await gather_or_cancel(map(self._read_model_file, references))
-            timeout_s = _BUILD_TIMEOUT_S + _BUILD_TIMEOUT_FACTOR * cost_s
             try:
-                return await store.workers.build_run(store.executors[is_long], request, contents, timeout_s)
+                return await store.workers.build_run(store.executors[is_long], request, contents, cost_s)
             except Exception:
                 self.failed_digests.update(info.digests)
                 raise

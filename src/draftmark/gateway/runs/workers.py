@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 _LENGTH = struct.Struct("<Q")
 _IDLE_TIMEOUT_S = 30.0
+_TIMEOUTS = (2.0, 20), (60.0, 100)  # Of each attempt: seconds, and a multiple of the build's predicted cost.
 
 _fork_server: socket.socket | None = None
 
@@ -138,11 +139,12 @@ class WorkerPool:
             self._idle_workers.pop(0)[0].close()
 
     async def build_run(
-        self, executor: Executor, request: BuildRequest, contents: Sequence[Buffer], timeout_s: float
+        self, executor: Executor, request: BuildRequest, contents: Sequence[Buffer], cost_s: float
     ) -> memoryview:
-        """A thread of `executor` waits for the worker. A worker that has died is replaced once."""
+        """A thread of `executor` waits for the worker. A worker that dies or times out is replaced once."""
         loop = asyncio.get_running_loop()
-        for may_reuse in (True, False):
+        for attempt, (min_timeout_s, timeout_factor) in enumerate(_TIMEOUTS):
+            may_reuse, timeout_s = not attempt, min_timeout_s + timeout_factor * cost_s
             if not (connection := self._idle_workers.pop()[0] if may_reuse and self._idle_workers else _start_worker()):
                 return await loop.run_in_executor(executor, _build_in_thread, request, contents)
             call = executor.submit(_call_worker, connection, request, contents)
