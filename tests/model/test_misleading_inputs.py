@@ -217,6 +217,7 @@ def test_text_that_gains_many_values_is_refused_only_as_a_group(new_value_count)
         statements = template.format(f"ts < '{old_rows['ts'][-1].as_py()}'"), template.format("TRUE")
         if "GROUP BY" in template and new_value_count > DEFAULT_SETTINGS.max_category_value_count:
             table.assert_refusal(statements[1], "too many distinct values")
+            table.assert_each_cell_covers(statements[0])
         else:
             table.assert_each_cell_covers(*statements)
 
