@@ -48,7 +48,7 @@ Seed 7 is harder: 47.5 / 72.7; 84.5 / 94.8 at 1M, and about 50 / 77; 86 / 96 at 
 | Settled | 70.1 / 98.2; 95.1 / 99.7 | 71.2 / 98.6; 95.6 / 99.8 | 97.9 or more | 37.6 / 89.3; 83.3 / 99.1 |
 | Streaming on 32 hosts | 61.9 / 97.1; 92.3 / 99.3 | 62.9 / 97.8; 93.2 / 99.7 | 98.4 or more | 34.6 / 84.0; 80.2 / 97.0 |
 
-These have the same files, and none of their 32 figures fell.
+These have the same files. Of their 32 figures, one fell: `ad_bids`, streaming, from 92.7 to 92.6 within 2%.
 
 ## The changes
 
