@@ -3,11 +3,12 @@
 python -m benchmarks.takeover [NODES]
 
 The election, the publisher, the mergers, etcd and mutual TLS are real. Replicas are simulated: every shard closes each
-tick at once, with an empty delta. Each candidate has a process, and the other nodes share a few.
+tick at once, with one row. Each candidate has a process, and the other nodes share a few.
 """
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import multiprocessing
 import resource
@@ -17,6 +18,7 @@ import time
 from pathlib import Path
 
 import psutil
+import pyarrow as pa
 import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
@@ -30,9 +32,11 @@ from draftmark.controller.view import VIEW_KEY
 from draftmark.coordinator import records
 from draftmark.coordinator.context import PING_NODE, ProcessContext, open_context
 from draftmark.ingest.messages import CLOSE_TICK
+from draftmark.model.fitting.reports import create_initial_plan, fit_report
 from draftmark.node.coordinator_copy import open_copy_service
 from draftmark.node.joining import create_or_join_cluster
 from draftmark.node.model_service import open_model_service
+from draftmark.node.plan_cache import SETTINGS
 from draftmark.node.report_messages import BUILD_DELTA
 from draftmark.rpc import RpcClient, RpcServer
 from draftmark.schema import Column, TableSchema
@@ -40,6 +44,17 @@ from tests.coordinator.servers import run_coordinator_servers
 
 SHARED_PROCESS_COUNT = 4
 WARMUP_S = 35
+SCHEMA = TableSchema("table", (Column("value", ColumnType.DOUBLE),), "table")
+
+
+@functools.cache
+def create_report(row_count, report_format):
+    rows = pa.table({"value": [1.0] * row_count})
+    return fit_report(SCHEMA, create_initial_plan(SCHEMA, SETTINGS), report_format, [rows], 0, SETTINGS)
+
+
+async def build_delta(request):
+    return create_report(len(request.shard_rows), request.task.report_format)
 
 
 async def start_node(stack, shared, directory, tls, index):
@@ -52,8 +67,9 @@ async def start_node(stack, shared, directory, tls, index):
     context = ProcessContext(config, shared.coordinator, shared.topology, client, server, address)
     distributor = await stack.enter_async_context(open_model_service(context, None))
     await stack.enter_async_context(open_copy_service(context, config.data_directory / "copy.sqlite"))
-    for method, response in ((PING_NODE, node_id), (CLOSE_TICK, {"row_counts": {"table": 0}}), (BUILD_DELTA, b"")):
+    for method, response in ((PING_NODE, node_id), (CLOSE_TICK, {"row_counts": {"table": 1}})):
         server.register(method, lambda _, response=response: asyncio.sleep(0, response))
+    server.register(BUILD_DELTA, build_delta)
     writes = {
         records.get_node_key(node_id): records.NodeRecord(node_id, node_id, address),
         records.get_shard_key(index): records.ShardRecord(index, (node_id,)),
@@ -82,8 +98,7 @@ async def run_nodes(config, directory, tls, indices, node_count):
 
 async def measure_takeovers(config, processes):
     async with open_context(config) as context:
-        schema = TableSchema("table", (Column("value", ColumnType.DOUBLE),), "table")
-        writes = {records.get_table_key(schema.name): records.encode_record(schema)}
+        writes = {records.get_table_key(SCHEMA.name): records.encode_record(SCHEMA)}
         await context.coordinator.commit_transaction({}, writes)
         views = context.coordinator.watch_prefix(VIEW_KEY)
         while not await anext(views):
