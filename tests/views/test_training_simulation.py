@@ -130,7 +130,7 @@ def test_models_partition_the_rows_under_failures_and_converge(retention_us, has
             lagging_ids = table.random.sample(SHARD_IDS, table.random.choice((0, 0, 1, 2)))
             for _ in range(table.random.randrange(30)):
                 table.run_ticks(1, rows_per_shard, interval_s=interval_s, lagging_ids=lagging_ids, failure_rate=0.1)
-        table.run_ticks(160, 0)
+        table.run_ticks(80 if retention_us else 160, 0)
         assert not table.jobs and not any(model.needs_rebuild for model in table.view.models), f"seed {seed}"
         assert table.view.row_count <= 8192 or table.list_kinds() <= {ModelKind.WINDOW, ModelKind.SETTLED}
         assert len(table.view.models) <= (0 if retention_us else 64), f"seed {seed}"

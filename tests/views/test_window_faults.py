@@ -16,11 +16,13 @@ from draftmark.node import hosted_replica, resumable_jobs
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
 from draftmark.storage.model_transfer import FileDownload
+from tests.model.model_helpers import list_groups
 from tests.views.harness import count_modelled_rows, run_scenario, wait_until
 from tests.views.test_successors import count_exactly, open_sql_runner, suspend_rebuilds
 
 BATCH_ROW_COUNT = 30_000
 DELETE_LANES = "DELETE FROM events WHERE lane IN ('1', '2', '3', '4')"
+TABLE_TOTAL = Aggregation(And(), (), (Measure("sum", "cost"),))
 LANE_TOTALS = Aggregation(And(), (ColumnKey("lane"),), (Measure("count", None), Measure("sum", "cost")))
 
 
@@ -105,6 +107,9 @@ class ObservedTable:
         }
         assert {lane: count for lane, (count, _) in actual.items()} == {key: each[0] for key, each in expected.items()}
         assert all(actual[lane] == pytest.approx(totals, rel=0.01) for lane, totals in expected.items())  # Dithered.
+        model_set = (await self._cluster.acquire_view()).get_model_set(self.schema)
+        ((_, low, high),) = list_groups(model_set.estimate_groups(TABLE_TOTAL, 1 - 1e-6))[()]
+        assert low * (1 - 1e-9) <= sum(row["total"] for row in rows) <= high * (1 + 1e-9) < 1.002 * low
         sampled_costs = await self.read_sampled_costs()
         stored_costs = (await run_sql("SELECT cost FROM events GROUP BY cost")).table[0].to_pylist()
         assert len(set(sampled_costs)) == len(sampled_costs) > 4000 and set(sampled_costs) <= set(stored_costs)
