@@ -19,6 +19,7 @@ from draftmark.model.vectors import allocate_aligned
 from draftmark.schema import TableSchema
 
 _BLOCK_VALUE_COUNT = 1 << 21
+_BLOCK_BYTES = 128 << 20  # Only long texts reach it.
 _MAX_DICTIONARY_BYTES = 32 << 20  # Of a column that is not a group column.
 # The level rises if the expected sample exceeds this multiple of the planned one, plus this many rows.
 _MAX_SAMPLE_EXCESS, _MAX_EXCESS_ROW_COUNT = 4, 8192
@@ -42,14 +43,15 @@ def fit_synopsis(
 def _split_blocks(chunks: Iterable[pa.Table], max_row_count: int) -> Iterator[pa.Table]:
     """Split large chunks, and concatenate small ones."""
     pending: list[pa.Table] = []
-    pending_count = 0
+    pending_count = pending_bytes = 0
     for chunk in chunks:
         for start in range(0, len(chunk), max_row_count):
             pending.append(chunk.slice(start, max_row_count))
             pending_count += len(pending[-1])
-            if pending_count >= max_row_count // 2:
+            pending_bytes += pending[-1].nbytes
+            if pending_count >= max_row_count // 2 or pending_bytes > _BLOCK_BYTES:
                 yield pa.concat_tables(pending)
-                pending, pending_count = [], 0
+                pending, pending_count, pending_bytes = [], 0, 0
     if pending:
         yield pa.concat_tables(pending)
 
