@@ -25,6 +25,7 @@ from draftmark.controller.model_messages import (
 from draftmark.controller.remote_tasks import OutputReceiver
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.heap import trim_heap
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
@@ -263,6 +264,8 @@ class ModelBuilder:
             plan = task.report_format.derive_plan(shared, SETTINGS)
             remaining = files.subtract_rows(base, deleted, plan, functools.partial(find_deleted_rows, tombstones))
             del base
+            if request.is_large:
+                trim_heap()
             return _finish_file(request, shared, limits, secrets.randbits(64), remaining) if remaining else None
 
         return await self._compute(request, build_file)

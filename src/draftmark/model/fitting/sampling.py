@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.model.fitting.plan import SizeFunction
 from draftmark.model.jit import compile_helper, compile_kernel
@@ -83,6 +84,8 @@ def concatenate_samples(samples: list[Sample]) -> Sample:
     level = max(sample.level for sample in samples)
     samples = [filter_sample(sample, level) for sample in samples]
     names = [name for name in samples[0].columns if all(name in sample.columns for sample in samples)]
+    if len(nonempty := [sample for sample in samples if len(sample.levels)]) == 1:
+        return replace(nonempty[0], columns={name: nonempty[0].columns[name] for name in names})
     columns = {name: pa.concat_arrays([sample.columns[name] for sample in samples]) for name in names}
     size_codes = np.concatenate([sample.size_codes for sample in samples])
     return Sample(level, columns, size_codes, np.concatenate([sample.levels for sample in samples]))
