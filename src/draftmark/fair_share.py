@@ -8,7 +8,7 @@ import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -134,10 +134,16 @@ class FairExecutor:
         """If the caller is cancelled, the slot stays held until `function` ends."""
         release_slot = await self._queue.acquire_slot(get_deadline(), is_cheap)
         # No local variable holds the future: with its exception, that cycle would keep the function's arrays alive.
-        return await asyncio.shield(self._submit_function(function, release_slot))
+        return await self._submit_function(function, release_slot)
 
     def _submit_function(self, function: Callable[[], ResultT], on_done: Callable[[], None]) -> asyncio.Future[ResultT]:
-        future = asyncio.wrap_future(self._executor.submit(contextvars.copy_context().run, function))
-        future.add_done_callback(lambda done: done.cancelled() or done.exception())  # Marks it as retrieved.
-        future.add_done_callback(lambda _: on_done())
-        return future
+        """The result is not shielded: a loop that closes may never run the callback that retrieves its exception."""
+        loop = asyncio.get_running_loop()
+
+        def schedule_callback(_: object) -> None:
+            with suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(on_done)
+
+        future = self._executor.submit(contextvars.copy_context().run, function)
+        future.add_done_callback(schedule_callback)
+        return asyncio.wrap_future(future)

@@ -1,6 +1,7 @@
 """Query budgets, fair queues, the model executor and the result limit, without a cluster."""
 
 import asyncio
+import gc
 import math
 import threading
 import time
@@ -10,7 +11,7 @@ import pyarrow as pa
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairQueue
+from draftmark.fair_share import FairExecutor, FairQueue
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.effort import FULL_EFFORT
 from draftmark.gateway.model_executor import ModelExecutor
@@ -152,6 +153,29 @@ async def test_overloaded_gateway_refuses_a_second_waiting_expensive_query(monke
     with expect_error(ErrorCode.OVERLOADED):
         await run_model_query(executor, endless)
     await cancel_tasks(tasks)
+
+
+def test_cancelled_function_that_fails_in_the_last_iteration_of_the_loop_reports_no_error():
+    loop, executor, contexts = asyncio.new_event_loop(), FairExecutor(1, 1, "tests"), []
+    loop.set_exception_handler(lambda _, context: contexts.append(context))
+    has_started, may_fail = threading.Event(), threading.Event()
+
+    def raise_error():
+        has_started.set()
+        may_fail.wait()
+        raise ValueError
+
+    task = loop.create_task(executor.run_function(raise_error))
+    loop.run_until_complete(wait_until(has_started.is_set))
+    loop.run_until_complete(cancel_tasks([task]))
+    may_fail.set()
+    executor._executor.shutdown()
+    loop.stop()
+    loop.run_forever()  # One iteration.
+    loop.close()
+    del task
+    gc.collect()
+    assert contexts == []
 
 
 def test_result_limit_closes_only_stalled_connections_and_only_when_full():
