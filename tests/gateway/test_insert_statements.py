@@ -78,6 +78,39 @@ def test_failed_insert_whose_rows_change_is_refused(session, run_statement, monk
     assert session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0] == 1
 
 
+def test_failed_insert_whose_rows_are_deleted_is_refused_once(session, run_statement, monkeypatch):
+    table = session.create_table("n BIGINT")
+    lose_acknowledgements(monkeypatch, DraftmarkError(ErrorCode.UNAVAILABLE, "no answer"))
+    with pytest.raises(DraftmarkError, match="send the same INSERT again"):
+        run_statement(sql := f"INSERT INTO {table} VALUES (1)")
+    assert session.run_query(f"DELETE FROM {table}")["command"] == "DELETE 1"
+    assert_error(session.post_query(sql), 409, "idempotency_conflict", "a DELETE has run since")
+    session.run_query(sql)
+    assert count_rows(session, table) == 1
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "DROP TABLE {0}",
+        "ALTER TABLE {0} ADD q BIGINT GENERATED ALWAYS AS (1 / n) STORED",
+        "REVOKE INSERT ON {0} FROM {0}",
+    ],
+)
+def test_commit_that_one_table_refuses_stores_no_rows_in_another(cluster, session, change):
+    first_table, table = session.create_table("n BIGINT"), session.create_table("n BIGINT")
+    session.run_query(f"CREATE USER {table} PASSWORD 'p' ROLE restricted")
+    session.run_query(f"GRANT INSERT ON {first_table}, {table} TO {table}")
+    with psycopg.connect(cluster.gateways[0].postgres_url, user=table, password="p") as connection:
+        connection.execute(f"INSERT INTO {first_table} VALUES (1); INSERT INTO {table} VALUES (0)")
+        session.run_query(change.format(table))
+        with pytest.raises(psycopg.Error, match=r"was dropped|division by zero|permission denied"):
+            connection.commit()
+    session.run_query(f"DROP USER {table}")
+    session.run_query(f"INSERT INTO {first_table} VALUES (2)")
+    assert count_rows(session, first_table) == 1
+
+
 def test_large_sources(session, shipments_table, run_statement, monkeypatch):
     monkeypatch.setattr(insertion, "MAX_INSERT_BYTES", 2 << 20)
     monkeypatch.setattr(insertion, "_BATCH_BYTES", 2 << 20)

@@ -26,12 +26,14 @@ from draftmark.gateway.api import PreparedInsert, QueryResult, StreamedResult, U
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.sql_views import check_name_is_free
+from draftmark.gateway.users import require_privilege
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.keys import check_idempotency_key
 from draftmark.query_budget import charge_bytes
 from draftmark.schema import Column, TableSchema
+from draftmark.sql.generated_columns import check_inserted_rows
 from draftmark.sql.parsing.statements import CreateTable, CreateTableAs
 from draftmark.sql.parsing.table_definitions import append_column, apply_create_options
 from draftmark.sql.planning.plan import find_may_be_empty_index
@@ -51,6 +53,13 @@ InsertRows = Callable[[TableSchema, pa.Table, str | None, User], Awaitable[Inser
 class _FailedInsert(msgspec.Struct, frozen=True):
     idempotency_key: str
     start_time_s: float  # Of the first attempt, since the Unix epoch.
+    deletion_counts: dict[str, int]  # By table id, before the first attempt.
+
+
+def _build_conflict_error(cause: str) -> DraftmarkError:
+    message = f"an earlier attempt of this INSERT failed and may have stored some rows, and {cause} since"
+    advice = "this attempt stored none; delete any earlier rows, since the next attempt stores all of its own"
+    return DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, f"{message}, so {advice}")
 
 
 async def _generate_batches(result: QueryResult, max_bytes: int) -> AsyncIterator[pa.Table]:
@@ -82,6 +91,8 @@ async def collect_insert(schema: TableSchema, result: QueryResult, sql: str, is_
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"{message}; insert them in ranges, or use CREATE TABLE AS")
     charge_bytes(3 * rows.nbytes, "the inserted rows")
     rows = await asyncio.to_thread(_convert_rows, schema, rows, not is_values)
+    if schema.generated_columns:
+        await asyncio.to_thread(check_inserted_rows, schema, schema.convert_public_rows(rows))
     return PreparedInsert(schema, rows, hashlib.sha256(sql.encode()).digest())
 
 
@@ -92,31 +103,45 @@ class TableWriter:
         self._insert_rows = insert_rows
 
     async def store_inserts(
-        self, inserts: Sequence[PreparedInsert], idempotency_key: str | None, user: User, deadline: float
+        self,
+        inserts: Sequence[PreparedInsert],
+        idempotency_key: str | None,
+        user: User,
+        deadline: float,
+        wait_for_rows: Callable[[int], Awaitable[None]] | None = None,
     ) -> int:
-        """Return the last tick of the rows, or 0 if there are none."""
+        """Return the last tick of the rows, or 0 if there are none.
+
+        `wait_for_rows` gets that tick. A cancellation during it is recorded like any other failure.
+        """
         batches: dict[TableSchema, list[pa.Table]] = {}
         for insert in inserts:
             if insert.rows.num_rows:
                 batches.setdefault(insert.schema, []).append(insert.rows)
         if not batches:
             return 0
+        if len(batches) > 1:
+            await self._check_batches(batches, user, deadline)
         if idempotency_key is not None:
             check_idempotency_key(idempotency_key)
             return await self._store_batches(batches, idempotency_key, user, deadline)
         digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)]))
         prefix = f"{FAILED_INSERTS_PREFIX}{next(iter(batches)).table_id}/"
         record_key = prefix + digest.hexdigest()[:32]
-        attempt = await self._take_failure(record_key) or _FailedInsert(uuid.uuid4().hex, time.time())
+        deletion_counts = {schema.table_id: schema.deletion_count for schema in batches}
+        failure = await self._take_failure(record_key)
+        attempt = failure or _FailedInsert(uuid.uuid4().hex, time.time(), deletion_counts)
+        has_deletion = False
         try:
-            return await self._store_batches(batches, attempt.idempotency_key, user, deadline)
+            if failure and (has_deletion := await self._has_later_deletion(failure, deadline)):
+                raise _build_conflict_error("a DELETE has run")
+            last_tick = await self._store_batches(batches, attempt.idempotency_key, user, deadline)
+            if wait_for_rows:
+                await wait_for_rows(last_tick)
+            return last_tick
         except BaseException as error:
             if isinstance(error, DraftmarkError) and error.code is ErrorCode.IDEMPOTENCY_CONFLICT:
-                message = "an earlier attempt of this INSERT failed and may have stored some rows, and its rows have"
-                advice = (
-                    "this attempt stored none; delete the earlier rows, since the next attempt stores all of its own"
-                )
-                raise DraftmarkError(error.code, f"{message} changed since, so {advice}") from None
+                raise (error if has_deletion else _build_conflict_error("its rows have changed")) from None
             await asyncio.shield(self._record_failure(prefix, record_key, attempt))
             if isinstance(error, DraftmarkError) and error.retryable:
                 cause = error.message.removesuffix("; retry with the same Idempotency-Key")
@@ -124,6 +149,25 @@ class TableWriter:
                     error.code, f"{cause}; send the same INSERT again to store each row once"
                 ) from None
             raise
+
+    async def _has_later_deletion(self, failure: _FailedInsert, deadline: float) -> bool:
+        """The shards would skip the rows that a DELETE has removed. A TRUNCATE also expires their idempotency key."""
+        await self._catalog.refresh(deadline - time.monotonic())
+        return any(
+            schema.deletion_count > max(failure.deletion_counts[schema.table_id], schema.truncation_number)
+            for schema in self._catalog.tables.values()
+            if schema.table_id in failure.deletion_counts
+        )
+
+    async def _check_batches(self, batches: dict[TableSchema, list[pa.Table]], user: User, deadline: float) -> None:
+        """Raise the error of any batch that a later DROP, ADD COLUMN or REVOKE refuses, before one is stored."""
+        await self._catalog.refresh(deadline - time.monotonic())
+        for schema, tables in batches.items():
+            current = self._catalog.get_current_schema(schema)
+            require_privilege(user, "INSERT", current.name, current.table_id)
+            if current.generated_columns != schema.generated_columns:
+                rows = schema.convert_public_rows(pa.concat_tables(tables))
+                await asyncio.to_thread(check_inserted_rows, current, rows)
 
     async def _store_batches(
         self, batches: dict[TableSchema, list[pa.Table]], idempotency_key: str, user: User, deadline: float

@@ -87,11 +87,14 @@ def plan_dependent_drops(relations: Relations, name: str, is_cascading: bool, us
 
 
 def check_dependent_views(relations: Relations, altered: TableSchema, column_name: str) -> None:
-    """Refuse to drop a column that a view reads. `altered` is its table without it."""
+    """Refuse to drop a column that a view reads. `altered` is its table without it.
+
+    The view's text may remain valid with another meaning, as when GROUP BY then finds an alias of the same name.
+    """
     changed = Relations({**relations.tables, altered.name: altered}, relations.views)
     for view in relations.list_dependent_views(altered.name):
         try:
-            is_unchanged = changed.describe_view(view) == view.columns
+            is_unchanged = changed.plan_view(view).stage == relations.plan_view(view).stage
         except DraftmarkError:
             is_unchanged = False
         if not is_unchanged:

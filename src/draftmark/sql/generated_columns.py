@@ -156,6 +156,9 @@ def check_inserted_rows(schema: TableSchema, rows: pa.Table) -> None:
 
 
 def build_check_query(table_name: str, column: Column) -> str:
-    """Return a query that raises an error if the generated `column` is undefined in a row of the table."""
-    value = f"CAST(({column.expression}) AS {column.type_name})" + "::INTEGER" * (column.type is ColumnType.BOOLEAN)
-    return f"SELECT MIN({value}), MAX({value}) FROM {quote_name(table_name)}"
+    """Return a query that raises an error if the generated `column` is undefined in a row of the table.
+
+    Only the operand of COUNT(DISTINCT) is always evaluated for each row. Other aggregates can hide an overflow.
+    """
+    value = f"CAST(({column.expression}) AS {column.type_name})"
+    return f"SELECT COUNT(DISTINCT ({value} IS NULL)::INTEGER) FROM {quote_name(table_name)}"

@@ -20,7 +20,7 @@ from draftmark.sql.parsing.statements import CreateView, Select
 from draftmark.sql.parsing.syntax import Literal, Name, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.assignments import describe_outputs
-from draftmark.sql.planning.planner import plan_select
+from draftmark.sql.planning.planner import SelectPlan, plan_select
 
 _TreeT = TypeVar("_TreeT")
 
@@ -146,15 +146,15 @@ class Relations:
         query = replace(query, table_names=tuple(table_names))
         return Select(next(iter(table_names), None), query, target=select.target)
 
-    def describe_view(self, view: ViewDefinition) -> tuple[Column, ...]:
-        """Return the columns that `view` would have among these relations, or raise the error of its query."""
+    def plan_view(self, view: ViewDefinition) -> SelectPlan:
+        """Return the plan that `view` would have among these relations, or raise its error."""
         query = replace(select_all_columns(Source(view.name, table_name=view.name)), limit=Literal(0))
         select = Relations(self.tables, {**self.views, view.name: view}).inline_views(Select(view.name, query))
         schemas, refusals = [self.tables[name] for name in select.query.table_names], []
         for index in range(len(schemas) or 1):  # Any of them may be the main table.
             main, others = schemas[index] if schemas else None, schemas[:index] + schemas[index + 1 :]
             try:
-                return describe_outputs(plan_select(select, main, 0, "UTC", others, is_exact=True))
+                return plan_select(select, main, 0, "UTC", others, is_exact=True)
             except DraftmarkError as error:
                 refusals.append(error)
         raise refusals[0]
@@ -166,7 +166,7 @@ class Relations:
         bindings = tuple(_bind_relation(self.get_relation(name)) for name in names)
         aliases = tuple(Column(name, ColumnType.TEXT) for name in statement.column_names)
         view = ViewDefinition(statement.view_name, view_id, statement.sql, aliases, bindings, owner_id)
-        return replace(view, columns=self.describe_view(view))
+        return replace(view, columns=describe_outputs(self.plan_view(view)))
 
 
 def _bind_relation(relation: TableSchema | ViewDefinition) -> RelationBinding:

@@ -12,6 +12,7 @@ from draftmark.sql.binding.table_scope import decode_column, get_stored_values
 from draftmark.sql.expressions import (
     INTEGER_LIMITS,
     Call,
+    Constant,
     Expression,
     SqlType,
     TableColumn,
@@ -20,6 +21,7 @@ from draftmark.sql.expressions import (
     replace_nodes,
 )
 from draftmark.sql.generated_columns import GeneratedColumn, bind_generated_columns
+from draftmark.sql.planning.lookups import fold_call
 from draftmark.storage_types import StorageType
 
 _Replacements = dict[Expression, Expression]
@@ -67,15 +69,16 @@ def _build_substitution(schema: TableSchema, is_exact: bool) -> _Substitution:
 
 
 def _substitute_nodes(expression: Expression, replacements: _Replacements) -> Expression:
-    def get_replacement(node: Expression) -> Expression | None:
-        replacement = replacements.get(node)  # The constants 1.0 and 1.00 are equal, but give different scales.
-        return (
-            replacement
-            if replacement and (type(node) is TableColumn or get_scale(replacement) == get_scale(node))
-            else None
-        )
-
-    return replace_nodes(expression, get_replacement) if replacements else expression
+    """A generated column can be a constant, so the calls above a replacement are folded."""
+    replacement = replacements.get(expression)  # The constants 1.0 and 1.00 are equal, but give different scales.
+    if replacement and (type(expression) is TableColumn or get_scale(replacement) == get_scale(expression)):
+        return replacement
+    if type(expression) is not Call or not replacements:
+        return expression
+    arguments = tuple([_substitute_nodes(argument, replacements) for argument in expression.arguments])
+    if any(type(new) is Constant and new is not old for new, old in zip(arguments, expression.arguments, strict=True)):
+        return fold_call(expression, arguments)
+    return create_call(expression.name, arguments, expression.type, expression.parameter)
 
 
 def _substitute_aggregate(call: Call, substitution: _Substitution) -> Expression:

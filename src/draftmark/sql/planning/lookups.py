@@ -81,7 +81,7 @@ def build_membership(keys: Sequence[Expression], table: LookupTable, mask: np.nd
     )
 
 
-def _fold_call(call: Call, arguments: tuple[Expression, ...]) -> Expression:
+def fold_call(call: Call, arguments: tuple[Expression, ...]) -> Expression:
     if call.name in ("and", "or"):
         return build_connector(call.name, arguments)
     if call.name == "case":
@@ -111,7 +111,7 @@ def resolve_subqueries(expression: Expression, tables: Mapping[int, LookupTable]
         if arguments == expression.arguments:
             return expression
         if folds_constants:
-            return _fold_call(expression, arguments)
+            return fold_call(expression, arguments)
         return create_call(expression.name, arguments, expression.type, expression.parameter)
     table = tables[expression.parameter.subquery_index]
     if expression.name == "in_subquery":

@@ -75,6 +75,12 @@ def _is_cte(table: exp.Table) -> bool:
     return False
 
 
+def _has_non_integer_step(series: exp.GenerateSeries) -> bool:
+    """The catalog engine generates only integers as PostgreSQL does."""
+    step = series.args.get("step")
+    return step is not None and not step.is_int
+
+
 def reads_only_catalog(statement: Statement) -> bool:
     """As in PostgreSQL, pg_catalog precedes public: a user table named pg_* must be qualified."""
     try:
@@ -83,7 +89,8 @@ def reads_only_catalog(statement: Statement) -> bool:
         if error.state is SqlState.PROGRAM_LIMIT_EXCEEDED and _CATALOG_REFERENCE.search(_remove_strings(statement)):
             raise
         return False  # The gateway reports the syntax error or the exceeded limit.
+    if not (tables := list_relations(tree)):
+        return not any(map(_has_non_integer_step, tree.find_all(exp.GenerateSeries)))
     return all(
-        table.db.lower() in CATALOG_SCHEMAS if table.db else table.name.lower().startswith("pg_")
-        for table in list_relations(tree)
+        table.db.lower() in CATALOG_SCHEMAS if table.db else table.name.lower().startswith("pg_") for table in tables
     )
