@@ -1,6 +1,7 @@
 """INSERT and CREATE TABLE AS when they fail, and when they are sent again."""
 
 import asyncio
+from unittest.mock import Mock
 
 import psycopg
 import pytest
@@ -67,6 +68,53 @@ def test_failed_insert_is_stored_once_through_another_gateway(session, run_state
     for expected_count in (500, 1000):
         session.run_query(sql)
         assert count_rows(session, table) == expected_count
+
+
+def test_equal_inserts_that_fail_concurrently_are_each_stored_once(cluster, session, open_gateway, monkeypatch):
+    table = session.create_table("n BIGINT")
+    request = QueryRequest(f"INSERT INTO {table} VALUES (1)")
+    lose_acknowledgements(monkeypatch, DraftmarkError(ErrorCode.UNAVAILABLE, "no answer"))
+    write_and_fail, barrier = BatchWriter.write_batch, asyncio.Barrier(2)
+
+    async def write_concurrently(*arguments):
+        await barrier.wait()
+        await write_and_fail(*arguments)
+
+    async def run_inserts():
+        async with open_gateway() as gateway:
+            user = await gateway.authenticate_token(cluster.token)
+            statements = [gateway.execute_statement(request, user) for _ in range(2)]
+            return await asyncio.gather(*statements, return_exceptions=True)
+
+    monkeypatch.setattr(BatchWriter, "write_batch", write_concurrently)
+    monkeypatch.setattr("draftmark.gateway.service._INSERT_TIMEOUT_S", 0.1)  # Less than the delay of a retry.
+    assert [error.code for error in asyncio.run(run_inserts())] == [ErrorCode.UNAVAILABLE] * 2
+    for _ in range(2):
+        session.run_query(request.sql)
+    assert count_rows(session, table) == 2
+
+
+def test_retry_that_is_canceled_while_it_takes_the_failure_record(session, run_statement, monkeypatch):
+    table = session.create_table("n BIGINT")
+    lose_acknowledgements(monkeypatch, asyncio.CancelledError())
+    with pytest.raises(asyncio.CancelledError):
+        run_statement(sql := f"INSERT INTO {table} VALUES (1)")
+    initialize_writer = insertion.TableWriter.__init__
+
+    def initialize_with_fault(writer, coordinator, *arguments):
+        async def commit_and_cancel(revisions, writes):
+            is_committed = await coordinator.commit_transaction(revisions, writes)
+            if None in writes.values():
+                raise asyncio.CancelledError
+            return is_committed
+
+        initialize_writer(writer, Mock(wraps=coordinator, commit_transaction=commit_and_cancel), *arguments)
+
+    monkeypatch.setattr(insertion.TableWriter, "__init__", initialize_with_fault)
+    with pytest.raises(asyncio.CancelledError):
+        run_statement(sql)
+    session.run_query(sql)
+    assert count_rows(session, table) == 1
 
 
 def test_failed_insert_whose_rows_change_is_refused(session, run_statement, monkeypatch):

@@ -127,13 +127,17 @@ class TableWriter:
             return await self._store_batches(batches, idempotency_key, user, deadline)
         digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)]))
         prefix = f"{FAILED_INSERTS_PREFIX}{next(iter(batches)).table_id}/"
-        record_key = prefix + digest.hexdigest()[:32]
+        statement_prefix = f"{prefix}{digest.hexdigest()[:32]}/"
         deletion_counts = {schema.table_id: schema.deletion_count for schema in batches}
-        failure = await self._take_failure(record_key)
-        attempt = failure or _FailedInsert(uuid.uuid4().hex, time.time(), deletion_counts)
-        has_deletion = False
+        attempt = first_attempt = _FailedInsert(uuid.uuid4().hex, time.time(), deletion_counts)
+        failures, has_deletion = await self._coordinator.read_prefix(statement_prefix), False
         try:
-            if failure and (has_deletion := await self._has_later_deletion(failure, deadline)):
+            for key, entry in failures.items():  # Only one of several concurrent attempts gets each record.
+                attempt = decode_record(entry.value, _FailedInsert)  # Recorded again if its deletion is interrupted.
+                if await self._coordinator.commit_transaction({key: entry.revision}, {key: None}):
+                    break
+                attempt = first_attempt
+            if attempt is not first_attempt and (has_deletion := await self._has_later_deletion(attempt, deadline)):
                 raise _build_conflict_error("a DELETE has run")
             last_tick = await self._store_batches(batches, attempt.idempotency_key, user, deadline)
             if wait_for_rows:
@@ -142,7 +146,7 @@ class TableWriter:
         except BaseException as error:
             if isinstance(error, DraftmarkError) and error.code is ErrorCode.IDEMPOTENCY_CONFLICT:
                 raise (error if has_deletion else _build_conflict_error("its rows have changed")) from None
-            await asyncio.shield(self._record_failure(prefix, record_key, attempt))
+            await asyncio.shield(self._record_failure(prefix, statement_prefix + attempt.idempotency_key, attempt))
             if isinstance(error, DraftmarkError) and error.retryable:
                 cause = error.message.removesuffix("; retry with the same Idempotency-Key")
                 raise DraftmarkError(
@@ -187,15 +191,6 @@ class TableWriter:
                 if not error.retryable or time.monotonic() + _RETRY_DELAY_S > deadline:
                     raise
             await asyncio.sleep(_RETRY_DELAY_S)
-
-    async def _take_failure(self, record_key: str) -> _FailedInsert | None:
-        """Only one of several concurrent attempts gets the record."""
-        entry = await self._coordinator.read_entry(record_key)
-        if entry is None or not await self._coordinator.commit_transaction(
-            {record_key: entry.revision}, {record_key: None}
-        ):
-            return None
-        return decode_record(entry.value, _FailedInsert)
 
     async def _record_failure(self, prefix: str, record_key: str, attempt: _FailedInsert) -> None:
         try:
