@@ -55,6 +55,8 @@ Figures are half-widths, measured at 175c176 with the default settings.
 | Products, comparisons and extremes by cubes; `COUNT` of an identifier's NULLs and of its frequent value | Exact | From the sample | Coverage |
 | `hard_limits_hold_with_a_sample_of_almost_all_rows` | The lower limit is the sampled sum | 0 for a group column | The limits hold |
 
+[A review](test-reviews.md#the-switch-to-synopses) restored some of these and of the next ones.
+
 Three assertions on coverage changed, since they held only for intervals wider than their confidence:
 
 | Test | Before | Now |
@@ -86,7 +88,7 @@ Each constant of `model/estimation` was read for whether coverage depends on it.
 | `_NOISE_LIMIT`, 6 deviations of the dither | It clips intervals, and fails with a probability under 2e-8 for any data. |
 | The probe of `computed_columns` uses the sample that it then predicts | Not unbiased in theory. In 400 draws of 15 cells with about 4, 20 and 100 sampled rows, no cell missed over 0.5%. |
 | Early stopping; rates that follow the realized sample size | Covered by `test_redraws.py` |
-| Sketches of distinct values | They rest on the hash and the library's standard error, not on the draw. Not audited. |
+| Sketches of distinct values | They rest on the hash and the library's standard error, not on the draw. [Audited later](test-reviews.md#the-switch-to-synopses). |
 
 Ported tests that no earlier run on synopses had included found three more defects. None is a miss:
 

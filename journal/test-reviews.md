@@ -64,3 +64,59 @@ it counted the wait for shards that never answer as the tick's delay, and postpo
 
 Only the second correction had a test. `test_timeout_of_a_lagging_shard_postpones_no_expiry` forces the wait. With both reverted, a partial answer keeps
 1,000 expired rows; with only the first reverted, the recorded delay is too long.
+
+## The switch to synopses
+
+Each change to an existing test between 1315b77 and 6fc24c1, checked by someone who did not write it. One deleted test hid a regression.
+[The corpus's entry](attack-corpus-on-synopses.md) lists the changed widths, which follow from the new intervals.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `model/test_long_texts` | The bound on a block's bytes of text was deleted as internal. | **No, and the bound was gone too.** Fitting 45,000 distinct texts of 50 kB ran out of memory at 4.1 GB. With the bound it takes 1.4 GB. Restored. |
+| All of `model` | A miss redraws the sample. | Yes for systematic misses (below). **No** for a wrong exact value, which further draws diluted, and for NULL bounds, which passed as covered. Both now fail on any draw. |
+| `model/test_coverage` | No wrong single median became 20%. | The old limit was wrong at confidence 0.8, but the new one was **too loose**: 5 of 300 are wrong. Now 5%. |
+| `model/test_unsummed_keys` | No miss among 70,000 lanes became 0.1%. | **No.** About 10 large lanes miss by rounding, so 50 small ones could have. Small and expensive lanes may again not miss. |
+| `model/test_query_paths` | Signed sums lost `widening=0.6`. | Yes: it removed margins of the old error model. |
+| `model/test_certain_claims` | The sample need not omit a leading identifier. | **No:** the assertions on an omission never ran. `test_top_identifiers` has a table that causes one. |
+| `model/test_distinct_counts` | 30,000 values became 15,000; no confidence 0.99 | **No.** Both restored. |
+| `model/test_edge_cases`, `test_misleading_inputs` | An exact sum became 0.1%; a grouping in an earlier time range lost its assertion. | **No**, and both hold today. Restored. |
+| `model/test_complete_samples` | The lower limit need not equal the sampled total. | Yes: a sample has all rows or at most 87.5%, so the old case does not exist. |
+| `model/test_{window_training,row_expressions}` | Deleted: a trillion rows, values under NULLs, a query's memory limit | **No:** these still apply. Ported to `test_merging`, `test_fitting` and `test_row_expressions`. |
+| The other deleted tests of `model` and `bench` | Mixtures, error terms, cubes, extensions, the wire format | Yes: removed on purpose. Every error scenario remains. |
+| `model/test_rare_rows` | Three quotients are refused. | Yes: no bound exists, and two were `xfail` misses. |
+| `model/test_edge_cases`, `test_misleading_inputs` | New `xfail`: outliers widen sums; a stray time on many hosts | Strict and narrow, with coverage still asserted beside outliers. The first passed in 0.4.0. |
+| `bench/test_suite` | A mix below 95% is scored again with 100 queries. | **No:** that also discarded the first run's failed jobs, internal errors and significant classes. Both runs assert them now. A mix that misses 10% passes with a probability of 17%, and before of 12% (computed). |
+| `views/test_window_faults` | The total within 10⁻⁶ became 1% for each lane. | **No.** A deletion's sums are rounded, by 5 × 10⁻⁵ here, so the total must now lie in an interval of under 0.2%. |
+| `views/test_training_simulation` | 12 models became 64, and 80 ticks 160; one unchanged retry | On purpose: windows no longer merge, and 51 occur. **No** under retention, which has 80 ticks again. |
+| The other tests of `views`, and `sweep` | Extensions, checkpoints, partitions, wire compression, memory shares | Yes: removed on purpose. Counts of rows stay exact. |
+| `views/test_wrong_clocks` | The retention of 40 s became 1 hour. | Yes. It still needs a successor that drops the old rows, and then all 30,000. |
+| `faults/catalog_workload` | A writer is refused `DROP USER`, not `DROP TABLE`. | Yes: on purpose (f3a64b6), and it still tells the role from an admin's. |
+| `upgrade`, `faults/test_lost_coordinator`, `backup` | Added assertions | Stricter |
+| `sql/fixtures/refusals.sql`, `limits`, `postgres`, `gateway` | Newly supported statements; renamed calls | Yes: each has the nearest form that is still refused. |
+
+### Can a systematic miss pass the redraws?
+
+The probability that a check passes, from 300 to 4,000 simulated runs of `redraws.py`:
+
+| Cells | True miss rate | One draw, as before | Pooled mean | Sequential test |
+|---|---|---|---|---|
+| 1 | 100% | 0% | 0% | 0% |
+| 1 | 50% | 50% | 49% | 51% |
+| 1 | 25% | 75% | 76% | 80% |
+| 1 | 10% | 90% | 90% | 99% |
+| 60 | 10% | 13% | 13% | |
+| 60 | 6% | 51% | 70% | |
+
+Redraws excuse only rates near the limit. The weakness is the old one: a first draw without a miss ends the check. `MIN_DRAW_COUNT` removes it.
+
+### Sketches and attained extremes
+
+| Claim | It rests on |
+|---|---|
+| An exact `MIN` or `MAX` | A row that has the value, and the hard limit. Rounding and deletion clear `attained_sets`, and a sum keeps only the sets that all its inputs have. Thinning changes no extreme. |
+| An exact distinct count | Listed values or a complete sample. A sketch's upper bound is rounded up, and an interval that clipping would close is discarded. |
+| Rows without a sketch, cut buckets, deleted values | Hard limits, or the draw for sampled rows. Their bounds add linearly. |
+| A sketch's interval | The library's standard error and **a fixed hash**, so no redraw changes its error. The docs now state that. The integers from 0 or 1 to N missed for none of 385 sizes up to 3M. |
+
+`test_random_histories.py` rounds, adds, deletes and thins at random. In 31 seeds, none of 66,545 cells missed at confidence 0.999999.
+Its four seeds in CI fail if a deletion keeps the attained extremes, or the sketches unchanged.

@@ -20,6 +20,7 @@ from draftmark.bench.suite_report import Run, build_report, summarize_runs
 from draftmark.bench.truth import compute_truths
 from draftmark.bench.written_query import parse_query
 from draftmark.cli.main import main
+from draftmark.errors import ErrorCode
 from draftmark.ingest.insert_result import InsertResult
 from tests.model.model_helpers import infer_table
 
@@ -78,6 +79,8 @@ def score_cluster(cluster, truth_cache, query_count):
         assert row["queries"] - row["refused"] > 100
         assert row["query_cover_95"] >= 95
         assert (row["missing"], row["empty_unmarked"], row["zero_width_misses"]) == (0, 0, 0), str(report["misses"])
+    assert not report["failed jobs"] and not report["classes significantly below their rate"]
+    assert not [row for row in report["refusals"] if row["code"] == ErrorCode.INTERNAL]
     return report
 
 

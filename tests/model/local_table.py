@@ -133,15 +133,17 @@ class LocalTable:
         starts = [index - 1 for index in plan.bound_indices[::2]]
         key_indices = sorted({*range(len(plan.output_schema))} - {*starts, *plan.bound_indices})
         key_indices = [index for index in key_indices if plan.output_schema.names[index] != "may_be_empty"]
-        return {
+        rows = {
             tuple(row[index] for index in key_indices): [
                 [None if value is None else float(value) for value in row[start : start + 3]] for start in starts
             ]
             for row in zip(*(column.to_pylist() for column in answer.table.columns), strict=True)
         }
+        assert len(rows) == len(answer.table), f"{sql} must select its group keys"
+        return rows
 
     def list_cells(self, *statements):
-        """Return the numeric outputs whose exact values are not NULL. A missing group fails."""
+        """Return the numeric outputs whose exact values are not NULL. A missing group or a wrong exact value fails."""
         cells = []
         for sql in statements:
             if sql not in self._exact_rows:
@@ -153,22 +155,25 @@ class LocalTable:
                 for index, (expected, _, _) in enumerate(outputs)
                 if expected is not None
             ]
+        assert not [cell for cell in cells if cell.miss_distance and cell.low is not None and cell.low == cell.high]
         return cells
 
     def list_misses(self, query, widening=1.0):
         """`query` is an Aggregation, or a statement whose groups all count, whether or not it lists them."""
         aggregation = self.plan_query(query).aggregations[0] if isinstance(query, str) else query
-        return list_misses(self.model_set, self.rows, aggregation, widening)
+        misses, cell_count = list_misses(self.model_set, self.rows, aggregation, widening)
+        assert all(low < high for *_, (_, low, high) in misses), misses  # No redraw excuses a wrong exact value.
+        return misses, cell_count
 
     def assert_coverage(self, *statements):
         assert_cells_cover(lambda draw: self.redraw(draw).list_cells(*statements))
 
     def assert_each_cell_covers(self, *statements, is_selected=lambda key: True):
-        """No draw may miss by more than the interval's width."""
+        """No draw may have NULL bounds, or miss by more than the interval's width."""
 
         def list_missed_cells(draw):
             cells = [cell for cell in self.redraw(draw).list_cells(*statements) if is_selected(cell.key)]
-            assert cells and not [cell for cell in cells if cell.miss_distance > 1]
+            assert cells and not [cell for cell in cells if cell.low is None or cell.miss_distance > 1]
             return [cell[:3] for cell in cells if cell.miss_distance]
 
         assert_each_cell_covers(list_missed_cells)

@@ -189,7 +189,7 @@ def test_a_sampled_percentile_never_has_zero_width_and_names_one_value_at_its_co
     assert all(low < high for [(_, low, high)] in groups.values())
     single_values = {key: [estimate] for key, [(estimate, low, high)] in groups.items() if high - low < 1e-4}
     assert single_values.items() >= {key: truth[key] for key in truth if key[0] >= 300}.items()
-    assert sum(values != truth[key] for key, values in single_values.items()) <= 0.2 * 300
+    assert sum(values != truth[key] for key, values in single_values.items()) <= 0.05 * 300  # One tail of 0.1.
 
 
 def test_percentile_of_one_group_is_tight():

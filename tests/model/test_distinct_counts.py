@@ -159,16 +159,19 @@ def test_rows_before_an_added_column_have_no_value():
     assert_counts(create_table(schema, rows, synopsis), "", 0.04)
 
 
-@pytest.mark.parametrize("value_count", [300, 3000, 15_000])
+@pytest.mark.parametrize("value_count", [300, 3000, 30_000])
 def test_sketches_cover_at_the_stated_rate(value_count):
     """Each of 200 days has its own values, and two hosts' sketches of them."""
     schema, rows = generate_rows(np.arange(200 * value_count), day_count=200)
     sketches = (SketchPlan("user_id", "", 200, 100.0),)
     reports = [fit_rows(schema, rows.take(np.arange(host, len(rows), 2)), sketches, seed=host) for host in range(2)]
     table = create_table(schema, rows, merge_synopses(reports))
-    expected, _, lows, highs = compare_counts(table, ", ts::date AS key FROM events GROUP BY 2")
-    assert len(expected) == 200 and np.mean((lows <= expected) & (expected <= highs)) >= 0.95
-    assert (highs - lows).max() <= 0.04 * value_count
+    (aggregation,) = table.plan_query("SELECT COUNT(DISTINCT user_id) FROM events GROUP BY ts::date").aggregations
+    for confidence in (0.95, 0.99):
+        (counts,) = table.estimate_groups(aggregation, confidence).measures
+        lows, highs = counts.low.to_numpy(), counts.high.to_numpy()
+        assert len(lows) == 200 and np.mean((lows <= value_count) & (value_count <= highs)) >= confidence
+        assert confidence > 0.95 or (highs - lows).max() <= 0.04 * value_count
 
 
 def test_buckets_widen_to_the_planned_cells_and_bytes():

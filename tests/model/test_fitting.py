@@ -3,6 +3,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from draftmark.model.coding.synopsis_format import LOSSLESS, encode_synopsis
 from draftmark.model.container import pack_arrays
 from draftmark.model.fitting import folding
 from draftmark.model.fitting.bins import LEVEL_BIN_COUNTS, find_bins, learn_bins
@@ -62,6 +63,18 @@ def test_replica_with_other_chunks_draws_the_same_sample(monkeypatch):
     monkeypatch.setattr(folding, "_BLOCK_VALUE_COUNT", 9000)
     second = fit_synopsis(schema, plan, [rows[:777], rows[777:]], 12, 2**64 - 1)
     assert first.sample.columns["row_id"].equals(second.sample.columns["row_id"])
+
+
+@pytest.mark.parametrize("hidden_value", [np.nan, -1e300])
+def test_synopsis_ignores_array_offsets_and_the_values_under_nulls(hidden_value):
+    schema, rows = TABLES["ordinary"](np.random.default_rng(4))
+    plan, padded = plan_rows(schema, rows[::5]), pa.concat_tables([rows[:3], rows]).combine_chunks()
+    weights = padded["weight"].chunk(0)
+    buffers = [weights.buffers()[0], weights.fill_null(hidden_value).buffers()[1]]
+    hidden_weights = pa.Array.from_buffers(pa.float64(), len(weights), buffers)
+    padded = padded.set_column(padded.column_names.index("weight"), "weight", hidden_weights)
+    expected, actual = (encode_synopsis(fit_synopsis(schema, plan, [r], 12), LOSSLESS, 0) for r in (rows, padded[3:]))
+    assert actual == expected
 
 
 @pytest.mark.parametrize("drawn_level", [5, 14])

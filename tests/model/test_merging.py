@@ -4,11 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.model.coding.synopsis_format import Precision, decode_synopsis, encode_synopsis
+from draftmark.model.estimation.model_set import ModelSet
+from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.coarsening import coarsen_grids
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import attach_sample, merge_synopses, subtract_synopsis
 from draftmark.model.fitting.planning import create_delta_plan
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
 from tests.model.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, plan_rows, split_rows
+from tests.model.model_helpers import compute_truth, list_groups
 from tests.model.synopsis_checks import check_synopsis
 
 
@@ -140,3 +144,15 @@ def test_coarsening_meets_its_budget_with_few_tiers():
         check_synopsis(synopsis, rows)
         assert 0.4 * value_count < count_values(synopsis) - floor < 1.2 * value_count
         assert all(len(each.tiers) <= 16 for each in synopsis.stratum_sets)
+
+
+def test_counts_of_a_trillion_rows_are_exact():
+    schema, rows = TABLES["ordinary"](np.random.default_rng(9))
+    synopsis = single = fit_synopsis(schema, plan_rows(schema, rows[::2]), [rows])
+    for _ in range(27):
+        synopsis = merge_synopses([synopsis, synopsis])
+    synopsis = decode_synopsis(encode_synopsis(merge_synopses([synopsis, single]), Precision(0.1, 0.1), 0))
+    aggregation = Aggregation(And(), (ColumnKey("lane"),), (Measure("count"),))
+    groups = list_groups(ModelSet(schema, [StoredSynopsis(synopsis)]).estimate_groups(aggregation, 0.95))
+    counts = compute_truth(schema, rows, aggregation)
+    assert groups == {key: [((2**27 + 1) * count,) * 3] for key, (count,) in counts.items()}

@@ -6,7 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.errors import DraftmarkError
+from draftmark import query_budget
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.model_set import ModelSet
 from tests.model.model_helpers import compute_truth, convert_times, draw_zipf, encode_text, list_groups
 from tests.model.model_sets import STATE_NAMES, sample_model
@@ -119,3 +120,11 @@ def test_extreme_of_a_product_and_a_rarely_nonzero_product_are_covered():
 def test_division_by_zero_is_not_answered():
     with pytest.raises(DraftmarkError, match=r"division by zero|do not bound"):
         build_table("settled").answer_from_models("SELECT SUM(site / pieces) FROM events")
+
+
+def test_sampled_rows_past_the_memory_limit_are_refused(monkeypatch):
+    table = build_table("deltas")
+    monkeypatch.setattr(query_budget, "MAX_QUERY_BYTES", 100_000)
+    with query_budget.QueryBudget("reader"), pytest.raises(DraftmarkError, match="the sampled rows") as error:
+        table.estimate_statement("SELECT COUNT(*) FROM events WHERE weight > quoted")
+    assert error.value.code is ErrorCode.LIMIT_EXCEEDED

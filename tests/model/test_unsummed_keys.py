@@ -9,7 +9,7 @@ import pytest
 from tests.model.awkward_tables import format_hours
 from tests.model.local_table import LocalTable
 from tests.model.model_helpers import HOUR_US, START_US, draw_zipf, encode_text, infer_table, list_misses
-from tests.model.redraws import assert_each_cell_covers
+from tests.model.redraws import MISS_RATE, assert_each_cell_covers
 
 ROW_COUNT, MANY_HOST_COUNT, EXPRESS_CARRIER = 400_000, 33, 59
 
@@ -60,7 +60,11 @@ def test_many_hosts_keep_the_sums_of_the_smallest_lanes():
 
 @pytest.mark.parametrize("clause", ["HAVING SUM(cost) > 2000", "ORDER BY AVG(cost) DESC LIMIT 5"])
 def test_selection_among_very_many_lanes_is_covered(clause):
-    train_table(70_000, 1).assert_miss_share(f"SELECT lane FROM events GROUP BY 1 {clause}", max_share=0.001)
+    """Only the largest lanes have intervals narrow enough for the rounding of their sums to miss."""
+    table, sql = train_table(70_000, 1), f"SELECT lane FROM events GROUP BY 1 {clause}"
+    table.assert_miss_share(sql, max_share=0.001)
+    table.assert_miss_count(sql, max_count=MISS_RATE, is_selected=lambda key: int(key[0]) > 2000)
+    assert_expensive_miss_count(table, sql, MISS_RATE)
 
 
 @pytest.mark.parametrize("host_count", [1, MANY_HOST_COUNT])
