@@ -92,6 +92,7 @@ Each change to an existing test between 1315b77 and 6fc24c1, checked by someone 
 | `views/test_wrong_clocks` | The retention of 40 s became 1 hour. | Yes. It still needs a successor that drops the old rows, and then all 30,000. |
 | `faults/catalog_workload` | A writer is refused `DROP USER`, not `DROP TABLE`. | Yes: on purpose (f3a64b6), and it still tells the role from an admin's. |
 | `upgrade`, `faults/test_lost_coordinator`, `backup` | Added assertions | Stricter |
+| `gateway/test_run_store` | A query timeout of 30 s | Yes: it comes with a new case of paused workers, and the answers stay exact. |
 | `sql/fixtures/refusals.sql`, `limits`, `postgres`, `gateway` | Newly supported statements; renamed calls | Yes: each has the nearest form that is still refused. |
 
 ### Can a systematic miss pass the redraws?
