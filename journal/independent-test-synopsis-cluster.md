@@ -39,6 +39,7 @@ The last interval is honest, but the fault checker's rule `catalog` requires tha
 | 0272cfe | `python -m tests.faults run --seed 4101` with 12 scenarios: 13.4M rows, 15,068 queries | **Failed** `catalog` once, by the last find. Coverage was 99.3%. |
 | 4cf5bf7 | Shards lag during a `DELETE` and an `ALTER TABLE`; a backup beside a `DELETE` on a generated column; a restore; `recover-shard` of six shards | No find |
 | 4cf5bf7 | 100 small tables under a budget of 20 MB, then dropped | Every count was exact. Files, descriptors and the gateways' memory were released. |
+| 4cf5bf7 | 34 hosts, where holders assemble the files: deletions, `OPTIMIZE TABLE` and changed columns; then deletions, retention, a budget of 30 MB and faults | 590 answers; 103 of 203,954 missed |
 
 The fault scenarios were `training-kill-controller`, `training-pause`, `training-power-loss-all`, `training-kill-peer`, `pause-two-nodes`,
 `pause-gateway`, `kill-gateway`, `empty-disk`, `corrupt-disk`, `lost-coordinator`, `old-disk` and `full-disk-node`. In that run, some
