@@ -89,6 +89,11 @@ def test_to_char_of_number(databases, template):
     databases.compare_results(Query(f"SELECT kind, to_char(sum(price), '{template}') FROM texts GROUP BY 1"))
 
 
+def test_to_char_of_a_float_without_fractional_digits(databases):
+    calls = "to_char(x * 1e20, '999.9'), to_char(x * 1e20, 'FM990.00')"
+    databases.compare_results(Query(f"SELECT id, {calls} FROM texts LIMIT 1000"))
+
+
 DAYS = "(SELECT ts::date AS day, count(*) AS n, sum(price) AS total FROM texts GROUP BY 1) days"
 
 

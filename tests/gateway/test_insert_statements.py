@@ -159,6 +159,11 @@ def test_commit_that_one_table_refuses_stores_no_rows_in_another(cluster, sessio
     assert count_rows(session, first_table) == 1
 
 
+def test_default_values_is_refused_by_name(session):
+    response = session.post_query(f"INSERT INTO {session.create_table('n BIGINT')} DEFAULT VALUES")
+    assert_error(response, 400, "unsupported", "DEFAULT VALUES")
+
+
 def test_large_sources(session, shipments_table, run_statement, monkeypatch):
     monkeypatch.setattr(insertion, "MAX_INSERT_BYTES", 2 << 20)
     monkeypatch.setattr(insertion, "_BATCH_BYTES", 2 << 20)

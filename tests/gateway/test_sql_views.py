@@ -2,6 +2,8 @@
 
 import uuid
 
+import pytest
+
 from tests.gateway.session import Session, assert_error
 
 
@@ -110,3 +112,22 @@ def test_models_group_by_text_functions(session, shipments_table):
         "right(lane, 1) || to_char(t, ' Dy')",
     ):
         assert_intervals_hold(session, f"SELECT {key}, sum(cost) FROM {shipments_table} WHERE weight > 90 GROUP BY 1")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "HH24",
+        "HH12 AM",
+        pytest.param("Dy HH24", marks=pytest.mark.xfail(strict=True, reason="1,440 buckets exceed a filter's limit")),
+    ],
+)
+def test_models_group_two_months_by_the_text_of_their_hours(session, template):
+    table = session.create_table("t TIMESTAMP", "time_column = 't'")
+    series = "generate_series(TIMESTAMP '2026-11-01', '2026-12-30 23:59', '10 minutes')"
+    session.run_query(f"INSERT INTO {table} SELECT * FROM {series}")
+    sql = f"SELECT to_char(t, '{template}'), count(*) FROM {table} GROUP BY 1 ORDER BY 1"
+    estimates, truths = (session.run_query(sql, mode=mode)["rows"] for mode in ("model", "exact"))
+    assert len(truths) >= 24
+    for (label, _, low, high, _), (expected_label, row_count, *_) in zip(estimates, truths, strict=True):
+        assert label == expected_label and low <= row_count <= high

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial, reduce
 
 from draftmark.sql.binding.operators import (
+    build_arithmetic,
     build_call,
     build_case,
     build_cast,
@@ -12,7 +13,7 @@ from draftmark.sql.binding.operators import (
     require_constant,
     require_type,
 )
-from draftmark.sql.binding.time_functions import build_date_trunc
+from draftmark.sql.binding.time_functions import build_date_trunc, build_extract
 from draftmark.sql.evaluation.templates import parse_number_template, parse_time_template
 from draftmark.sql.expressions import (
     NUMBER_TYPES,
@@ -24,6 +25,7 @@ from draftmark.sql.expressions import (
     build_unsupported_error,
 )
 from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.time_zones import HOUR_US
 
 _MAX_TEMPLATE_LENGTH = 256
 _TEXT, _INTEGER = SqlType.TEXT, SqlType.INTEGER
@@ -68,7 +70,11 @@ def _build_to_char(time_zone: str, operand: Expression, template: Expression) ->
         parse_number_template(text)
         return build_call("format_number", (operand,), _TEXT, str(text))
     wall_clock = build_cast(operand, SqlType.TIMESTAMP, time_zone)
-    if (unit := parse_time_template(text).unit) != "microsecond":  # The bucket can be a group key of the models.
+    parts, unit, _ = parse_time_template(text)
+    if {part[0].unit for part in parts if not isinstance(part, str)} == {"hour"}:  # 24 labels, for any number of days.
+        hour = build_cast(build_extract(time_zone, Constant(unit, _TEXT), wall_clock), SqlType.BIGINT)
+        wall_clock = build_arithmetic("*", hour, Constant(HOUR_US, SqlType.BIGINT))
+    elif unit != "microsecond":  # The bucket can be a group key of the models.
         wall_clock = build_date_trunc(time_zone, Constant(unit, _TEXT), wall_clock)
     return build_call("format_time", (wall_clock,), _TEXT, str(text))
 

@@ -170,11 +170,12 @@ def format_number(template: str, sql_type: SqlType, value: Decimal | float | int
         text = f"{round_decimal(Decimal(value), scale) + 0:.{scale}f}"
     digits, _, fraction = text.removeprefix("-").partition(".")
     digits = "" if digits == "0" and scale else digits
-    if len(digits) > (digit_count := sum(map(str.isdecimal, integer_pattern))):
+    if is_overflow := len(digits) > (digit_count := sum(map(str.isdecimal, integer_pattern))):
         digits, fraction = "#" * digit_count, "#" * scale
     integer = _format_integer_part(integer_pattern, digits, "-" if text.startswith("-") else "")
     if match["fill"]:
         kept_count = fraction_pattern[:scale].rfind("0") + 1
         integer, fraction = integer.lstrip(), fraction[:kept_count] + fraction[kept_count:].rstrip("0")
         integer += "0" if not digits and not fraction and "0" not in integer_pattern else ""
-    return match["prefix"] + integer + ("." + fraction if scale else "") + match["suffix"]
+    has_point = scale or (is_overflow and fraction_pattern)
+    return match["prefix"] + integer + ("." + fraction if has_point else "") + match["suffix"]

@@ -96,6 +96,8 @@ def parse_insert(tokens: list[Token], text: str, parameters: Parameters) -> Inse
     reader = TokenReader(tokens[1:])
     reader.expect_word("into")
     table_name, column_names = reader.read_table_name(), _read_column_names(reader)
+    if reader.accept_words("default", "values"):
+        raise build_unsupported_error("DEFAULT VALUES", "write VALUES (NULL)")
     _check_insert_clauses(tokens := reader.remaining_tokens)
     for token in tokens:
         if token.token_type is TokenType.DEFAULT:  # No column has another default.
