@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.model.synopsis.parts import NO_BINS, ROWS
-from draftmark.model.synopsis.priorities import FRACTIONS
+from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
 
 
 def decode_column(rows, name):
@@ -107,6 +107,9 @@ def check_set(synopsis, stratum_set, rows, moments):
 def check_summary(synopsis, name, rows):
     summary, (values, is_valid) = synopsis.summaries[name], read_column(synopsis, rows, name)
     edges = next((bins.edges for bins in synopsis.structure.columns if bins.column == name), values[:0])
+    if name == synopsis.schema.time_column:
+        edges = summary.minimums[2:]
+        assert (summary.maximums[1:-1] < edges).all()
     bins = find_fine_bins(edges, values, is_valid)
     assert np.array_equal(summary.row_counts, np.bincount(bins, minlength=len(edges) + 2))
     assert summary.minimums.dtype == values.dtype
@@ -131,6 +134,7 @@ def check_sample(synopsis, rows):
         assert actual.equals(decode_column(expected, name)), name
     for name, summary in synopsis.summaries.items():
         scaled = read_column(synopsis, expected, name)[0] * FRACTIONS[sample.size_codes]
+        scaled = scaled[sample.size_codes < MAX_LEVEL]
         assert ((-summary.max_scaled_negative <= scaled) & (scaled <= summary.max_scaled_positive)).all()
 
 

@@ -174,7 +174,6 @@ def test_outliers_do_not_hide_the_other_rows(sentinel):
     assert estimate_groups(model_set, Measure("count"), keys=(ColumnKey("s"),))["only an outlier",] == [(1, 1, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outliers set the rounding of the sums in the grids")
 @pytest.mark.parametrize("sentinel", [1e9, -3.4e38])
 def test_outliers_do_not_widen_the_other_rows(sentinel):
     model_set, _ = build_outliers(sentinel)

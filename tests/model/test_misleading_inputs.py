@@ -182,10 +182,7 @@ def test_sum_of_a_column_without_values_is_null(state):
     assert groups[()][0] == (None, None, None) and groups[()][1][0] > 0
 
 
-ONE_TIME_BUCKET = pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="such a delta has one time bucket")
-
-
-@pytest.mark.parametrize("state", ["settled", "streaming", "deltas", pytest.param("many_hosts", marks=ONE_TIME_BUCKET)])
+@pytest.mark.parametrize("state", ["settled", "streaming", "deltas", "many_hosts"])
 def test_stray_timestamps_do_not_prevent_fine_buckets(state):
     times = np.select([NUMBERS == 5, NUMBERS == ROW_COUNT - 5], [0, LAST_DAY_US + 86_400 * 10**6 - 1], TIMES)
     table = ModelledTable.build(state, {"ts": convert_times(times)})

@@ -23,6 +23,7 @@ Strata = Mapping[tuple[str, ...], Sequence[np.ndarray]]
 FRACTION_BITS = 3  # Of the stored statistics of a stratum.
 _MAX_PROBE_ROW_COUNT = 50_000
 _MAX_MEAN_WEIGHT = 64
+_CAP_QUANTILE, _CAP_FACTOR = 0.995, 30
 
 
 class KnownStrata:
@@ -128,6 +129,14 @@ def _find_strata(index: tuple[np.ndarray, np.ndarray], codes: np.ndarray) -> np.
     return np.where(sorted_keys[positions] == keys, order[positions], order[-1])
 
 
+def cap_outliers(values: np.ndarray) -> np.ndarray:
+    """A few outliers must not set the scale of the other rows, for their sizes or for the rounding of their sums."""
+    if not values.any():
+        return values
+    cap = _CAP_FACTOR * np.quantile(np.abs(values[values != 0]), _CAP_QUANTILE, method="lower")
+    return values.clip(-cap, cap)
+
+
 def _compute_table_statistics(pilot: Synopsis) -> np.ndarray:
     sample, statistics = pilot.sample, np.zeros((3, len(pilot.measures)))
     rows = slice(None, None, 1 + len(sample.levels) // _MAX_PROBE_ROW_COUNT)
@@ -136,6 +145,7 @@ def _compute_table_statistics(pilot: Synopsis) -> np.ndarray:
     for index, name in enumerate(pilot.measures):
         if (column := sample.columns.get(name)) is not None:
             values = read_values(pilot.dictionaries[name].take(column) if name in pilot.dictionaries else column)[rows]
+            values = cap_outliers(values)
             mean, magnitude = (weights * values).sum(), (weights * np.abs(values)).sum()
             deviation = np.sqrt((weights * (values - mean) ** 2).sum())
             statistics[:, index] = mean, max(magnitude - abs(mean), 0), deviation

@@ -13,7 +13,7 @@ from draftmark.model.estimation.axes import convert_from_ordinals, count_nulls, 
 from draftmark.model.estimation.conditions import Conditions, intersect_ranges
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.synopsis.priorities import FRACTIONS
+from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
 from draftmark.sql.aggregation import Interval, RowExpression
 from draftmark.sql.evaluation.evaluator import evaluate_vector
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval
@@ -162,6 +162,7 @@ def _build_boxes(variables: list[_Variable]) -> tuple[Frame, np.ndarray]:
         low, high = ranges.take(indices, 0).T
         if max_scaled != (np.inf, np.inf):
             floor, ceiling = -max_scaled[0] / sizes, max_scaled[1] / sizes
+            floor[size_codes == MAX_LEVEL], ceiling[size_codes == MAX_LEVEL] = -np.inf, np.inf
             is_floored, is_capped = (floor > low) & (floor < high), (ceiling < high) & (ceiling > low)
             low, high = (
                 np.where(is_floored, floor.astype(low.dtype), low),

@@ -84,6 +84,7 @@ class Grouping:
             else:
                 self.strides[axis], self._id_count = self._id_count, self._id_count * axis.size
         check_group_count(self._id_count, 2**63 - 1)
+        check_group_count(self.time_group_count)  # Evaluating so many ranges of time takes seconds, and omits few.
         self._choices = self._choose_all_strata(conditions)
         group_ids = np.concatenate([np.zeros(int(not self.strides), np.int64), *map(self._list_ids, self._choices)])
         self._is_dense = self._id_count <= _MIN_DENSE_ID_COUNT + 8 * len(group_ids)

@@ -36,7 +36,7 @@ from draftmark.model.estimation.source_table import (
     get_time_profile,
     get_value,
 )
-from draftmark.model.estimation.stored_grids import ABSENT, BINS, TOTALS
+from draftmark.model.estimation.stored_grids import ABSENT, BINS, ROUNDING_SHARE, TOTALS
 from draftmark.model.estimation.time_windows import (
     INNER,
     MAX_PIECE_COUNT,
@@ -61,7 +61,6 @@ from draftmark.model.vectors import (
     view_array,
 )
 
-_ROUNDING_SHARE = 2.0**-47  # Of a stratum's sum of magnitudes. It bounds the error of a difference of prefix sums.
 _MAX_EXACT_INTEGER = 2.0**53
 _MIN_ROW_COUNT = 1e-6  # The table's shares may deny a slice any row, but only its sample can show that.
 _NOISE_LIMIT = 6.0  # In standard deviations. A sum of uniform errors exceeds it with a probability below 2e-8.
@@ -189,7 +188,7 @@ def _bound_rounding(
     magnitude, used_magnitude = abs(total) + row_count * cancelled, abs(used_sum) + used_count * cancelled
     is_exact = (magnitude < _MAX_EXACT_INTEGER) & value.is_integer
     return select(
-        is_exact | (low > high), 0.0, magnitude * _ROUNDING_SHARE + used_magnitude * (used_count * UNIT_ROUNDOFF)
+        is_exact | (low > high), 0.0, magnitude * ROUNDING_SHARE + used_magnitude * (used_count * UNIT_ROUNDOFF)
     )
 
 

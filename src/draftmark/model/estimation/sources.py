@@ -11,7 +11,7 @@ from draftmark.model.estimation.computed_columns import ComputedColumns
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
-from draftmark.model.estimation.operands import check_overflow, describe_operand, guess_moments
+from draftmark.model.estimation.operands import check_overflow, describe_operand, find_rounded_strata, guess_moments
 from draftmark.model.estimation.packed_columns import Encoding, PackedColumn
 from draftmark.model.estimation.passes import PassRequest
 from draftmark.model.estimation.sampled_rows import Operand, require_columns
@@ -38,6 +38,22 @@ def _list_parts(grouping: Grouping, choice: StratumChoice, conditions: Condition
         yield offset, own_conditions
 
 
+def _has_whole_strata(grouping: Grouping, choice: StratumChoice, conditions: Conditions) -> bool:
+    """Return whether each cell has all rows of its strata, and thus their largest values."""
+    is_divided = grouping.time_axis or choice.open_axes or conditions.numbers or conditions.remainder
+    if is_divided or conditions.code_masks.keys() - choice.columns or len(conditions.time_ranges) != 1:
+        return False
+    start, end = grouping.view.synopses[choice.synopsis_index].time_range
+    return bool(conditions.time_ranges[0, 0] <= start and end <= conditions.time_ranges[0, 1])
+
+
+def _omit_rounded_sums(source: Source, is_rounded: np.ndarray) -> Iterator[Source]:
+    """The sums of the strata of `source` for which `is_rounded` is true come from the sample alone."""
+    for mask, value in ((~is_rounded, source.value), (is_rounded, source.value._replace(measure=-1))):
+        if mask.any():
+            yield source._replace(strata=source.strata[mask], groups=source.groups[mask], value=value)
+
+
 def _list_sources(
     grouping: Grouping,
     choice: StratumChoice,
@@ -53,6 +69,9 @@ def _list_sources(
         require_columns(stored, [operand])
         column = PackedColumn(np.zeros(len(stored.rows.ranks), np.uint8), Encoding(0, 0, False, 1.0))
     remainder = computed.remainder if computed and conditions.remainder else None
+    is_rounded = None
+    if isinstance(operand, str) and not _has_whole_strata(grouping, choice, conditions):
+        is_rounded = view.get_shared(find_rounded_strata, index, choice.columns, operand)
     for offset, own_conditions in _list_parts(grouping, choice, conditions):
         strata, groups = grouping.select_strata(choice, offset)
         if not len(strata):
@@ -63,9 +82,10 @@ def _list_sources(
             value = describe_operand(view, index, own_conditions, operand)
             value = _bind_column(value, column) if column else value
         fill_buffers = computed.fill_buffers if computed else None
-        yield Source(
+        source = Source(
             index, stored, choice.columns, strata, groups, own_conditions, value, column, remainder, fill_buffers
         )
+        yield from [source] if is_rounded is None else _omit_rounded_sums(source, is_rounded[strata])
 
 
 def prepare_pass(

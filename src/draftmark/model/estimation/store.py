@@ -11,9 +11,11 @@ from msgspec.structs import replace
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, convert_to_ordinals
 from draftmark.model.estimation.sample_layout import SampleRows, ScannedSample, lay_out_sample
 from draftmark.model.estimation.stored_grids import StoredGrids, compute_row_offsets, store_grids
-from draftmark.model.synopsis.parts import Sample, StratumSet, Synopsis
+from draftmark.model.synopsis.parts import ColumnSummary, Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.schema import TableSchema
+
+_MIN_PART_ROW_COUNT = 2.0**-6  # It must not vanish in a cumulative sum, since a part without rows has no groups.
 
 
 class StoredBins(NamedTuple):
@@ -90,10 +92,13 @@ class StoredSynopsis:
         return int(summary.minimums[1:][is_occupied].min()), int(summary.maximums[1:][is_occupied].max()) + 1
 
     def _compute_time_profile(self) -> tuple[np.ndarray, np.ndarray]:
-        """Return ascending times, and the number of rows before each."""
+        """Return the starts and ends of ascending ranges that hold all rows, and the estimated rows before each."""
         totals = self.synopsis.stratum_sets[0].tiers[0].totals
-        row_counts = np.append(0, totals.values[:, 0, 0, 0].cumsum())
-        return np.column_stack([totals.starts, totals.ends]).ravel().clip(*self.time_range), row_counts.repeat(2)[1:-1]
+        edges, row_counts = np.column_stack([totals.starts, totals.ends]), totals.values[:, 0, 0, 0]
+        summary = self.synopsis.summaries.get(self.schema.time_column or "")
+        if summary and len(summary.row_counts) > 2:
+            edges, row_counts = _divide_buckets(edges, row_counts, summary)
+        return edges.ravel().clip(*self.time_range), np.append(0, row_counts.cumsum()).repeat(2)[1:-1]
 
     def _store_bins(self, name: str) -> StoredBins:
         synopsis = self.synopsis
@@ -130,6 +135,19 @@ class StoredSynopsis:
         arrays += (array for each in self.stratum_sets.values() for array in (*each.grids, *each.sample.runs))
         arrays += (*self.stratum_codes.values(), *self.stratum_row_counts.values())
         return sum(each.nbytes for each in self.synopsis.dictionaries.values()) + sum(array.nbytes for array in arrays)
+
+
+def _divide_buckets(edges: np.ndarray, row_counts: np.ndarray, summary: ColumnSummary) -> tuple[np.ndarray, np.ndarray]:
+    """Return the parts of the buckets `edges` in the time column's bins, and divide `row_counts` by their densities."""
+    minimums, maximums = summary.minimums[1:], summary.maximums[1:]
+    firsts, stops = maximums.searchsorted(edges[:, 0]), minimums.searchsorted(edges[:, 1])
+    part_counts = (stops - firsts) * (row_counts > 0)
+    buckets = np.arange(len(edges)).repeat(part_counts)
+    bins = (firsts - part_counts.cumsum() + part_counts)[buckets] + np.arange(len(buckets))
+    starts, ends = np.maximum(edges[buckets, 0], minimums[bins]), np.minimum(edges[buckets, 1], maximums[bins] + 1)
+    weights = (summary.row_counts[1:] / (maximums - minimums + 1))[bins] * (ends - starts)
+    part_rows = row_counts[buckets] * (weights / np.bincount(buckets, weights)[buckets])
+    return np.column_stack([starts, ends]), np.maximum(part_rows, _MIN_PART_ROW_COUNT)
 
 
 def _count_rows(stratum_set: StratumSet) -> np.ndarray:

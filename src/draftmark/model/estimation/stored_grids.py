@@ -18,6 +18,7 @@ TIER = np.dtype(
 )
 TOTALS, BINS = range(2)
 ABSENT = -1  # As an offset.
+ROUNDING_SHARE = 2.0**-47  # Of a stratum's sum of magnitudes. It bounds the error of a difference of prefix sums.
 
 
 class StoredGrids(NamedTuple):

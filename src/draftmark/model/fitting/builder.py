@@ -4,12 +4,14 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.model.fitting import kernels
 from draftmark.model.fitting.columns import Dictionary, get_dtype, get_value_type, is_category
 from draftmark.model.fitting.grids import Projection
 from draftmark.model.fitting.plan import Resolution, SetPlan, get_resolution
 from draftmark.model.fitting.sampling import concatenate_samples
 from draftmark.model.fitting.sketches import SketchMerger
 from draftmark.model.fitting.strata import SetBuilder
+from draftmark.model.fitting.time_ranges import TimeRangeBuilder
 from draftmark.model.synopsis.parts import NO_BINS, NULL_CODE, ColumnSummary, Moment, Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.structure import NULL_BIN, Structure
 from draftmark.schema import TableSchema
@@ -33,6 +35,9 @@ class SummaryBuilder:
         np.maximum.at(self.maximums, bins[used], summary.maximums[used])
         self.widen_limits(summary.max_scaled_negative, summary.max_scaled_positive, summary.min_magnitude)
 
+    def add_values(self, values: np.ndarray, bins: np.ndarray) -> None:
+        kernels.summarize_values(values, bins, self.row_counts, self.minimums, self.maximums)
+
     def widen_limits(self, max_scaled_negative: float, max_scaled_positive: float, min_magnitude: float) -> None:
         self._scaled_extremes = np.maximum(self._scaled_extremes, (max_scaled_negative, max_scaled_positive))
         self._min_magnitude = min(self._min_magnitude, min_magnitude)
@@ -42,6 +47,25 @@ class SummaryBuilder:
         minimums, maximums = np.where(has_values, self.minimums, 0), np.where(has_values, self.maximums, 0)
         limits = (*self._scaled_extremes.tolist(), self._min_magnitude)
         return ColumnSummary(self.row_counts.copy(), minimums, maximums, *limits)
+
+
+class TimeSummaryBuilder(SummaryBuilder):
+    """The time column has no NULL, and its bins follow the rows."""
+
+    def __init__(self) -> None:
+        super().__init__(np.zeros(0, np.int64))
+        self._ranges = TimeRangeBuilder()
+
+    def add_summary(self, summary: ColumnSummary) -> None:
+        self._ranges.add_summary(summary)
+        self.widen_limits(summary.max_scaled_negative, summary.max_scaled_positive, summary.min_magnitude)
+
+    def add_values(self, values: np.ndarray, bins: np.ndarray) -> None:
+        self._ranges.add_times(values)
+
+    def build_summary(self) -> ColumnSummary:
+        row_counts, minimums, maximums = self._ranges.build_bins()
+        return replace(super().build_summary(), row_counts=row_counts, minimums=minimums, maximums=maximums)
 
 
 class SynopsisBuilder:
@@ -68,6 +92,8 @@ class SynopsisBuilder:
             name, value_type = column.name, get_value_type(column)
             if is_category(schema, column):
                 self.dictionaries[name] = Dictionary(dictionaries.get(name, pa.nulls(1, value_type)))
+            elif name == schema.time_column:
+                self.summaries[name] = TimeSummaryBuilder()
             else:
                 self.summaries[name] = SummaryBuilder(self.edges.get(name, np.zeros(0, get_dtype(column))))
             empty_columns[name] = pa.nulls(0, pa.int32() if name in self.dictionaries else value_type)

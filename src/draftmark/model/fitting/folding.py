@@ -145,7 +145,7 @@ class _RowFolder:
         """Add `array` to the column's summary, and return its fine bins."""
         summary, (values, is_valid) = self._builder.summaries[name], read_numbers(array)
         bins = find_bins(summary.edges, values, is_valid)
-        kernels.summarize_values(values, bins, summary.row_counts, summary.minimums, summary.maximums)
+        summary.add_values(values, bins)
         summary.widen_limits(*kernels.find_limits(values, is_valid, inverse_sizes))
         return bins
 

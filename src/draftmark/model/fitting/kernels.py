@@ -6,10 +6,12 @@ import numpy as np
 
 from draftmark.model.fitting.moment_updates import VECTOR_LENGTH, add_vector, lower_vector, raise_vector
 from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
 from draftmark.model.vectors import prefetch_item, prefetch_range
 
 _PREFETCH_DISTANCE = 12
 _ROUNDING_MARGIN = 1 + 2.0**-50
+_MIN_INVERSE_SIZE = FRACTIONS[MAX_LEVEL]  # Every sample has such a row.
 
 
 class RowBlock(NamedTuple):
@@ -137,6 +139,7 @@ def find_limits(values: np.ndarray, is_valid: np.ndarray, inverse_sizes: np.ndar
     low, high, min_magnitude = 0.0, 0.0, np.inf
     for row in range(len(values)):
         value = np.float64(values[row]) if is_valid[row] else 0.0
-        low, high = min(low, value * inverse_sizes[row]), max(high, value * inverse_sizes[row])
+        scaled = value * inverse_sizes[row] if inverse_sizes[row] > _MIN_INVERSE_SIZE else 0.0
+        low, high = min(low, scaled), max(high, scaled)
         min_magnitude = min(min_magnitude, abs(value) if value else np.inf)
     return abs(low) * _ROUNDING_MARGIN, high * _ROUNDING_MARGIN, min_magnitude / _ROUNDING_MARGIN

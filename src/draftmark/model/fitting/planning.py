@@ -103,7 +103,7 @@ def create_plan(
     width = min(tier.resolution.totals_width for set_plan in set_plans for tier in set_plan.tiers)
     time_axis = create_time_axis(core_ranges, width, int(min(2 * duration, MAX_WIDTH >> 2)))
     plan = replace(counting_plan, dictionaries=dictionaries, time_axis=time_axis, stratum_sets=set_plans)
-    return replace(plan, sketches=plan_sketches(pilot, counts, budget._replace(duration=duration), settings))
+    return replace(plan, sketches=plan_sketches(plan, pilot, counts, budget._replace(duration=duration), settings))
 
 
 def _translate_strata(

@@ -11,25 +11,30 @@ from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.sketches import MAX_BUCKET_COUNT, MAX_CELL_COUNT, MAX_KEY_COUNT
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.model.synopsis.sketches import MAX_SKETCH_BYTES, NO_KEY_COLUMN
-from draftmark.schema import TableSchema
 from draftmark.sql.time_zones import DAY_US
 from draftmark.storage_types import StorageType
 
 _FILE_SHARE, _KEYED_FILE_SHARE = 0.08, 0.03  # Of `FittingSettings.file_share`, for sets without and with keys.
 _MANY_HOSTS_REPORT_SHARE = 0.1  # Of `FittingSettings.report_share`. Each reporter sends sketches of the full size.
 _MIN_VALUE_COUNT = 1000  # In the pilot sample, unless the column is named like an identifier.
+_MAX_SMALL_TABLE_ROW_COUNT = 16_000_000  # When its plan is made, which lasts until it has four times as many.
 _MIN_COLUMN_COUNT, _MAX_COLUMN_COUNT = 3, 6  # The first get wider buckets if days do not fit.
 _MAX_KEYED_COLUMN_COUNT, _MAX_KEYED_SET_COUNT = 2, 4  # Each set costs up to one library call per row.
 _COUNTED_TYPES = (StorageType.BIGINT, StorageType.TEXT)
 
 
-def _rank_columns(schema: TableSchema, pilot: dict[str, pa.Array], is_settled: bool) -> list[str]:
-    """Return the integer and text columns with many values, identifiers first. Ingest pays only for identifiers."""
-    ranks = {}
+def _rank_columns(plan: Plan, counts: Synopsis, pilot: dict[str, pa.Array], is_settled: bool) -> list[str]:
+    """Return the integer and text columns with many values, identifiers first.
+
+    Ingest pays for identifiers, and while the table is small for the other columns whose values `plan` does not list.
+    """
+    schema, ranks, listed = counts.schema, {}, {name for each in plan.stratum_sets for name in each.columns}
+    is_small = counts.row_count <= _MAX_SMALL_TABLE_ROW_COUNT
     for column in schema.columns:
         is_identifier = is_identifier_name(column.public_name)
         is_countable = column.storage_type in _COUNTED_TYPES and column.type is not ColumnType.NUMERIC
         is_affordable = is_settled or (is_identifier and column.name not in schema.group_columns)
+        is_affordable = is_affordable or (is_small and column.name not in listed)
         if is_countable and is_affordable and not column.is_dropped:
             value_count = len(pilot[column.name].unique())
             if is_identifier or value_count >= _MIN_VALUE_COUNT:
@@ -50,12 +55,12 @@ def _choose_keyed_sets(counts: Synopsis, names: list[str], cell_count: float) ->
 
 
 def plan_sketches(
-    pilot: pa.Table, counts: Synopsis, budget: Budget, settings: FittingSettings
+    plan: Plan, pilot: pa.Table, counts: Synopsis, budget: Budget, settings: FittingSettings
 ) -> tuple[SketchPlan, ...]:
     """`budget.duration` is in microseconds."""
     schema, is_full = counts.schema, budget.has_all_extremes
     arrays = read_arrays(schema, pilot)
-    if not (names := _rank_columns(schema, arrays, is_settled=not budget.window_row_count)):
+    if not (names := _rank_columns(plan, counts, arrays, is_settled=not budget.window_row_count)):
         return ()
     raw_bytes = schema.raw_row_bytes * (budget.window_row_count or counts.row_count / budget.window_count)
     file_cell_count = settings.file_share * raw_bytes / MAX_SKETCH_BYTES

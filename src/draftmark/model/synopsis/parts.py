@@ -65,13 +65,15 @@ class StratumSet(msgspec.Struct, frozen=True, eq=False):
 class ColumnSummary(msgspec.Struct, frozen=True, eq=False):
     """The distribution of a numeric or timestamp column that has no dictionary.
 
-    The arrays have an item for each fine bin of the structure, or else two: NULL, and all values.
+    The arrays have an item for each fine bin of the structure, or else two: NULL, and all values. The time
+    column has NULL, and then the sorted, disjoint ranges that have rows.
     """
 
     row_counts: np.ndarray  # int64
     minimums: np.ndarray  # Of the dtype of `ColumnBins.edges`. Arbitrary for NULL, and where the count is 0.
     maximums: np.ndarray
-    max_scaled_negative: float  # At least -value * inverse size for every row, and at least 0.
+    # At least 0, and at least -value * inverse size for each row but those of the largest size, which every sample has.
+    max_scaled_negative: float
     max_scaled_positive: float
     min_magnitude: float = 0.0  # At most the magnitude of every value other than 0. It is inf if there is none.
 
