@@ -169,7 +169,7 @@ def test_each_check_of_a_version_1_process_fails_once_a_node_has_joined(tmp_path
         expected_settings = ClusterSettings(format_version=3, replica_replacement_delay_s=86400)
         assert decode_record(entries[SETTINGS_KEY].value, ClusterSettings) == expected_settings
         assert CONTROLLER_KEY not in entries and entries[VERSION_KEY].revision > revision
-        assert entries[VIEW_KEY].value == view
+        assert entries[VIEW_KEY].value == b"\x02" + view[1:]
         with pytest.raises(DraftmarkError, match="upgrade this gateway"):  # As such a gateway loads the catalog.
             for entry in (await coordinator.read_prefix(USERS_PREFIX)).values():
                 decode_record(entry.value, UserRecord)

@@ -84,6 +84,8 @@ def _count_sketched_values(aggregation: Aggregation, groups: GroupEstimates, est
     sketched = estimate(aggregation)
     (interval,) = sketched.measures
     counts = np.array([convert_to_numpy(each) for each in (interval.estimate, interval.low, interval.high)])
+    if sketched.may_be_empty is not None:  # Its group of `groups` can have rows that fail the measure's filter.
+        counts[1, sketched.may_be_empty] = 0
     return np.pad(counts, ((0, 0), (0, 1)))[:, _match_groups(sketched, groups)]
 
 
