@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pytest
 from msgspec.structs import replace
 
-from draftmark.controller import remote_tasks
+from draftmark.controller import model_messages, remote_tasks
 from draftmark.controller.model_messages import (
     FIND_TIME_LIMITS,
     AddFiles,
@@ -178,6 +178,32 @@ def test_every_job_builds_the_file_of_its_rows(open_runner, monkeypatch):
             ]
             assert all(empty is None for _, empty in limits)
             assert (min(each[0] for each, _ in limits), max(each[1] for each, _ in limits)) == tuple(times.values())
+
+    asyncio.run(scenario())
+
+
+def test_large_deltas_have_less_detail_for_a_while_after_a_slow_one(open_runner, monkeypatch):
+    async def scenario():
+        async with open_runner() as runner:
+
+            async def build_delta(index):
+                model = await runner.build_file(BuildDelta(plan), index, index + 1)
+                await runner.check_file(model, runner.select_rows(index, index + 1))
+                return model, any(len(each.columns) == 2 for each in (await runner.read_synopsis(model)).stratum_sets)
+
+            plan = (await runner.run_job(BuildPlan())).file
+            monkeypatch.setattr(delta_fetcher, "needs_grouped_deltas", lambda *_: False)
+            monkeypatch.setattr(model_builder, "_SLOW_DELTA_S", 0)
+            monkeypatch.setattr(model_builder, "_REDUCED_DELTAS_S", 10**6)
+            assert [(await build_delta(0))[1] for _ in range(2)] == [True, True]
+            monkeypatch.setattr(model_messages, "MIN_LARGE_VALUE_COUNT", 1)
+            results = [await build_delta(0)]
+            monkeypatch.setattr(model_builder, "_REDUCED_DELTAS_S", 0)
+            results += [await build_delta(1), await build_delta(2)]
+            deltas, has_pairs = zip(*results, strict=True)
+            assert has_pairs == (True, False, True)
+            for job in (AddFiles(deltas, True), BuildWindow(plan, deltas)):
+                await runner.check_window(await runner.build_file(job), deltas)
 
     asyncio.run(scenario())
 

@@ -25,12 +25,15 @@ _HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely over
 _GROUP_HEDGE_AFTER_S = 5.0  # On many hosts, a new merger first opens hundreds of connections.
 _GROUP_PROBE_DELAY_S = 1.0  # On many hosts.
 _MIN_ROWS_PER_S = 200_000
-_MAX_GROUPED_ROWS_PER_NODE = 200_000  # With more, a part's fixed cost matters less than using every node.
+# Groups take longer to fit, but spare the merger most reports. Per node, that saves the time to fit this many rows.
+_ROWS_PER_REPORT = 50_000
+_MIN_GROUPED_ROWS_PER_NODE, _MAX_GROUPED_ROWS_PER_NODE = 200_000, 1_000_000
 _RETRY_DELAY_S = 0.2
 
 
 def needs_grouped_deltas(row_count: int, node_count: int) -> bool:
-    return row_count <= _MAX_GROUPED_ROWS_PER_NODE * node_count
+    rows_per_node = min(max(_ROWS_PER_REPORT * node_count, _MIN_GROUPED_ROWS_PER_NODE), _MAX_GROUPED_ROWS_PER_NODE)
+    return row_count <= rows_per_node * node_count
 
 
 class DeltaFetcher:

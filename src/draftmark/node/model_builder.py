@@ -2,8 +2,11 @@
 
 import asyncio
 import functools
+import logging
+import math
 import secrets
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import nullcontext
 from typing import Any, TypeVar
 
@@ -29,6 +32,7 @@ from draftmark.heap import trim_heap
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
+from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.reports import ReportFormat, add_reports
 from draftmark.model.synopsis.parts import Synopsis
@@ -45,12 +49,15 @@ from draftmark.storage.model_transfer import FileDistributor, FileDownload
 from draftmark.storage.tombstones import find_deleted_rows
 from draftmark.tasks import ExpiringLock, gather_bounded
 
+logger = logging.getLogger(__name__)
+
 ResultT = TypeVar("ResultT")
 Built = tuple[bytes, BuildResult]  # A file's content, and the job's result except for its `file`.
 
 _MAX_PARALLEL_FILE_COUNT = 4
 _MAX_PENDING_REPORT_BYTES = 32 << 20
 _THREAD_COUNT = 4
+_SLOW_DELTA_S, _REDUCED_DELTAS_S = 5.0, 20.0  # Ticks are 2 s apart. See journal/synopsis-jobs.md.
 _NO_FILE = FileReference("", 0, ())
 
 
@@ -91,16 +98,6 @@ def _finish_file(
     return content, _describe_file(request, shared, synopsis)
 
 
-def _add_deltas(
-    request: BuildModelRequest, shared: SharedPlan, task: FitTask, limits: FileLimits, reports: list[bytes]
-) -> Built:
-    if len(reports) == 1:  # It is lossless, and has the format of a file.
-        synopsis = _verify_row_count(request, EncodedFile(reports[0], shared).decode_synopsis())
-        return reports[0], _describe_file(request, shared, synopsis)
-    total = add_reports(None, reports, shared, task.report_format, SETTINGS) if reports else None
-    return _finish_file(request, shared, limits, 0, total)
-
-
 class ModelBuilder:
     def __init__(
         self,
@@ -120,6 +117,7 @@ class ModelBuilder:
         self._delta_fetcher = DeltaFetcher(context, distributor.suspects)
         self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
+        self._reduces_deltas_until_s = -math.inf
 
     async def build_model(self, request: BuildModelRequest) -> BuildResult:
         if isinstance(request.job, BuildDelta):
@@ -147,15 +145,40 @@ class ModelBuilder:
             return await self._attach_deltas(request, job, shared, limits)
         if isinstance(job, SubtractRows) and (built := await self._subtract_rows(request, job, shared, limits)):
             return await self._store_result(built)
-        task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits.level))
         if isinstance(job, BuildDelta):
-            reports = await self._delta_fetcher.fetch_deltas(request, task)
-            return await self._store_result(
-                await self._compute(request, _add_deltas, request, shared, task, limits, reports)
-            )
+            return await self._store_result(await self._build_delta(request, job, shared, limits))
+        task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits.level))
         add_all = await self._collect_reports(request, shared, task)
         finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
         return await self._store_result(await self._compute(request, lambda: finish(add_all())))
+
+    async def _build_delta(
+        self, request: BuildModelRequest, job: BuildDelta, shared: SharedPlan, limits: FileLimits
+    ) -> Built:
+        """A slow delta gives the next one more rows. So after one, large deltas have only the detail of many hosts."""
+        started_at_s, report_format = time.monotonic(), self._create_format(True, limits.level)
+        if request.is_large and started_at_s < self._reduces_deltas_until_s:
+            report_format = msgspec.structs.replace(report_format, host_count=SETTINGS.max_full_host_count + 1)
+        contents = await self._delta_fetcher.fetch_deltas(request, FitTask(job.plan, report_format))
+        reports = [EncodedFile(content, shared) for content in contents]
+        synopses: Iterable[Synopsis] = map(EncodedFile.decode_synopsis, reports)
+        if request.is_large and not self._has_many_hosts():  # Decoding is most of the merger's time.
+            decodings = (self._compute(request, each.decode_synopsis) for each in reports)
+            synopses = await gather_bounded(decodings, _MAX_PARALLEL_FILE_COUNT)
+
+        def build_file() -> Built:
+            if len(contents) == 1:  # It is lossless, and has the format of a file.
+                return contents[0], _describe_file(request, shared, _verify_row_count(request, *synopses))
+            set_plans = report_format.derive_plan(shared, SETTINGS).stratum_sets
+            return _finish_file(request, shared, limits, 0, merge_synopses(synopses, set_plans) if contents else None)
+
+        built = await self._compute(request, build_file)
+        if request.is_large and (duration_s := time.monotonic() - started_at_s) > _SLOW_DELTA_S:
+            logger.info(
+                "a delta of %d rows took %.1f s, so the next ones have less detail", request.row_count, duration_s
+            )
+            self._reduces_deltas_until_s = time.monotonic() + _REDUCED_DELTAS_S
+        return built
 
     async def _store_result(self, built: Built) -> BuildResult:
         return msgspec.structs.replace(built[1], file=await self._distributor.store_file(built[0]))
