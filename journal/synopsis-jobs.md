@@ -39,7 +39,6 @@ lead is to fold the low-cardinality stratum sets as one joint set, which would r
 | Counting a plan's strata in a sample | 660 + 86 ns a row read, with all of 6M rows counted | 439 + 62, with 4M of 9M. Larger tables count a smaller share. |
 | A small delta is one report on a node's replicas, and that report is the file | 70 ms of CPU for 300 rows: three reports, their sum and a file | 14 to 27 ms, by the size of the plan. Version 0.4.0 took 5.4. |
 | Blocks of 0.25M to 8M values instead of 2M, or of equal sizes | 542 ns a row of a window | 447 to 547 from 2M to 8M, and no order between them on `shipments_2`. At 0.25M, twice that. Not adopted. |
-| Decoding the 12 reports of a large delta in three threads | 0.44 to 0.56 s with their sum | 0.43 to 0.68 s. Not adopted. |
 
 `benchmarks/node_cpu.py --nodes 4 --hosts 4 --gateways 1`, with three replicas, alternately with version 0.4.0. The
 generator and the gateway share the five cores.
@@ -56,6 +55,26 @@ tables pay for their plans, and for samples of 7 to 20% of the rows, each of whi
 290,000 to 315,000 rows a second for each core of the nodes, or 130,000 with the generator and the gateway counted.
 
 A delta's job, with three nodes in one process, took a median of 61 ms for 300 rows, 93 ms for 50,000 and 340 ms for 500,000.
+
+## Deltas on a saturated host
+
+With 32 nodes and 22 busy gateways on one host, rows became visible after up to 28 s. A tick starts when the last one's delta
+is stored, so a slow delta gives the next one more rows. Past 200,000 rows a node, each shard then sent its own report, and the
+merger had 32 to add instead of 12.
+
+The guess was a priority inversion on the GIL. It was wrong: with 24 nodes and three busy loops in sessions of their own on five
+cores, a report took 1.54 s, of which it ran for 0.11 and waited for a core for 1.39. The nodes of a local cluster share one session, and
+so [the CPU weight of one gateway](gateway-serving-cost.md). These changes shorten the work; they do not change that weight.
+
+| A tick of 20M rows, in s | One report | The merger, in one thread | ... decoding in three | ... with ten busy loops: in one; in three |
+|---|---|---|---|---|
+| 32 reports | 0.25 | 1.56 to 1.75 | 1.54 to 1.69 | 3.3 to 6.0; 2.7 to 3.2 |
+| 12 reports: groups up to 1M rows a node | 0.57 | 1.02 to 1.05 | 0.72 to 0.85 | 1.5 to 2.7; 1.5 to 2.1 |
+| ... without pairs and sums for each key | 0.27 | 0.44 to 0.54 | 0.44 to 0.45 | 1.1; 0.7 to 1.0 |
+
+All three are adopted. An earlier trial of the threads, on smaller reports, had shown no gain. The last row widens the intervals
+of the newest rows, so it applies only for 20 s after a delta of over 5 s. On the 24 starved nodes, at 400,000 rows a second and with
+a threshold of 3 s, a delta took a mean of 2.38, 1.61 and 1.64 s with it, and 2.70 and 1.86 s without. The 32-core run was not repeated.
 
 ## Memory
 
