@@ -23,7 +23,7 @@ No run found a lost row or a grossly wrong answer.
 | Consecutive deletions stop all windows. | After 7.1M rows: no window, and 93 deltas | The same cancellation | 83661a7: at most 14 deltas in the readings through 5.8M rows |
 | A paused build worker blocks a table's model queries. | 60 s, for a delta of 20,000 rows | Every build had a timeout of at least 60 s. | 4cf5bf7: 3 s |
 | A deleted `models` cache directory is not created again. | Every later file stayed in each process's memory. | It was created only at the start. | 4cf5bf7 |
-| The total of a column that is newer than the plan is sampled. | 4 of 4 answers had a width. In the fault run, 3 of 9 had, and one of those missed. | A report sums only its plan's measures. | See `tests/model/test_added_measures.py`. |
+| The total of a column that is newer than the plan is sampled. | 4 of 4 answers had a width. In the fault run, 3 of 9 had, and one of those missed. | A report sums only its plan's measures. | A report also sums newer columns: 4 of 4 exact. `tests/model/test_added_measures.py` |
 
 The last interval is honest, but the fault checker's rule `catalog` requires that total to be inside it every time.
 

@@ -21,7 +21,6 @@ def get_extra_sum(synopsis):
     return synopsis.stratum_sets[0].tiers[0].totals.values[..., synopsis.moments.index(Moment("sum", "extra"))].sum()
 
 
-@pytest.mark.xfail(strict=True, reason="a report has sums only of the columns that its plan has")
 @pytest.mark.parametrize("is_delta", [True, False])
 def test_added_column_has_sums_under_the_earlier_plan(is_delta):
     old_rows, new_rows = pa.table({"amount": AMOUNTS}), pa.table({"amount": AMOUNTS, "extra": 3 * AMOUNTS})

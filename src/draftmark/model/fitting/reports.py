@@ -5,6 +5,7 @@ from functools import lru_cache
 from itertools import chain
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -42,6 +43,20 @@ def create_initial_plan(schema: TableSchema, settings: FittingSettings) -> Share
     return SharedPlan(create_delta_plan(plan, 1, settings), None, sampled_row_bytes)
 
 
+def _add_new_measures(plan: Plan, schema: TableSchema, shared: SharedPlan, settings: FittingSettings) -> Plan:
+    """Sum the columns that `schema` has gained since `shared` was made. They do not affect the sample's draw."""
+    columns = schema.columns[len(shared.reference.header.schema.columns) :] if shared.reference else ()
+    if not columns:
+        return plan
+    added, factors = {column.name for column in columns}, plan.size_function.factors
+    moments = create_initial_plan(schema, settings).plan.moments
+    sums = [each for each in moments if each.kind == "sum" and each.column in added]
+    sums = sums[: settings.max_measure_count - len(factors)]
+    stop = 1 + len(factors)  # The moments are the rows, the sums, and then the NULLs.
+    size_function = replace(plan.size_function, factors=np.append(factors, np.zeros(len(sums))))
+    return replace(plan, moments=(*plan.moments[:stop], *sums, *plan.moments[stop:]), size_function=size_function)
+
+
 def fit_report(
     schema: TableSchema,
     shared: SharedPlan,
@@ -51,7 +66,8 @@ def fit_report(
     settings: FittingSettings,
 ) -> bytes:
     """`seed`, in [0, 2 ** 64), decides the sample and the dither. It must be drawn anew for every call."""
-    synopsis = fit_synopsis(schema, report_format.derive_plan(shared, settings), chunks, report_format.level, seed)
+    plan = _add_new_measures(report_format.derive_plan(shared, settings), schema, shared, settings)
+    synopsis = fit_synopsis(schema, plan, chunks, report_format.level, seed)
     is_lossless = report_format.is_delta or report_format.is_lossless
     precision = LOSSLESS if is_lossless else choose_precision(report_format.host_count, settings)
     return encode_under_plan(synopsis, shared, precision, seed)
