@@ -39,6 +39,22 @@ noisy: `freight` has no sketch in its reports, and its two times still differ by
 
 The library takes one Python call for each distinct value of a cell and block, which is most of that time.
 
+## Columns that are not named like identifiers
+
+Only settled plans sketched a column such as `customer` or `account`. Version 0.4.0 retrained an idle table by itself, and nothing does
+now, so its count was refused until `OPTIMIZE TABLE`. The state did not matter; the name did.
+
+| Option | Cost | |
+|---|---|---|
+| Retrain an idle table | Every row is fitted twice. | Rejected |
+| Sketch such columns in every streaming plan | Up to a library call a row and column, for the delta and again for the window, without a limit | Rejected |
+| The same in plans made for up to 16M rows, which last until 64M | That CPU for at most 64M rows, and 0.3% of the raw bytes, which the sample loses | Chosen |
+
+On 3 hosts with 3M rows, three such counts were within ±1.9% while streaming and afterwards, and within ±2.9% after a `DELETE` of 0.2% of
+the rows. They were refused in the first seconds, while most rows were in deltas without a plan. Of four benchmark tables at 2M rows, only
+`payments` gained a sketch (`latency_ms`), and its sample fell by one level, from 11.2% to 9.4% of the rows. That offline build does not
+calibrate its sizes; the budget falls by 9.5% (computed).
+
 ## Wrong guesses
 
 - I first divided 0.3% of the raw bytes between the sets with and without keys. A table of 2.8M rows then lost its 28

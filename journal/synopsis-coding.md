@@ -117,6 +117,29 @@ Bytes for each value of all grids, empty ones included, with the reference, extr
 
 A lossless sum is the nearest decimal and its distance from that in units of the last place, so it keeps all bits.
 
+## Sentinels
+
+Three values of 1e9 among 200,000 near 50 took sums that exclude them from ±0.2% to ±24%. I expected one cause, and found four.
+
+| Cause | Fix |
+|---|---|
+| The step of the rounding follows the column's mean and deviation. | Both come from values capped at 30 times the 99.5th percentile of the magnitudes, as sizes do. The files of four benchmark tables (2M rows, streaming) kept their sizes to three decimals of a percent. |
+| Beside -3.4e38, float64 itself rounds the other values out of a stratum's prefix sums. | If a query divides such a stratum, its sums come from the sample alone. The choice uses no sampled row. Other strata keep their grids. |
+| Size codes end at 2⁻⁶⁴, so such a row made *b* about 1e19. | Every sample has the rows of the last code, so they no longer count for *b*. Expressions still use them for hard limits. |
+| The prior of unsummed rows was the column's mean, which the sentinels set. | A mean of over 100 times the scale of the sizes is taken from the ordinary bins. |
+
+Half-widths of a filtered sum that excludes 30 sentinels among 2M rows, on a cluster of 3 hosts, one run:
+
+| State | None | 1e9 | -3.4e38 |
+|---|---|---|---|
+| Deltas without a plan | 1.3% | 103% | 103% |
+| Windows | 0.34% | 0.34% | 1.15% |
+| After `OPTIMIZE TABLE` | 0.46% | 0.46% | 1.18% |
+
+Deltas without a plan sample uniformly, so they must allow an unsampled sentinel. Huge values of both signs can cancel in the
+sample's own sum and take the other rows with them, so *b* is at least 2⁻⁴⁷ of the smaller extreme. Such a column stays wide.
+Not built: outliers stored apart from the grids, which would give their strata the grids' precision too.
+
 ## Limits
 
 - The predictions use floating point, so they are part of the format, and the kernels avoid fast math. A `freight` file

@@ -66,7 +66,7 @@ Before the last change, the estimate took 0.29 to 0.70 ms a query, and the old o
 changes were not timed separately.
 
 The sizes of rows now come from a capped mean, so that three sentinels of 1e9 no longer raise the bound on a residual 200 times.
-On the four tables, it changes no factor by more than 6%. Such sentinels still widen sums, through the grids.
+On the four tables, it changes no factor by more than 6%. Their effect on the grids is in [the coding](synopsis-coding.md#sentinels).
 
 ### The regression
 

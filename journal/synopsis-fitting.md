@@ -143,6 +143,20 @@ steps of binary search and 6 counting sorts, so the computed roofline is about 0
 The rest is mostly proportional to the grids' size, and not to the rows: allocating, growing and copying dense arrays, which late
 rows make several times longer than a window. A delta's fit is mostly the lookup of its texts in the plan's dictionaries.
 
+## Stray times
+
+220 rows of 1970 and 2096 among 2M made an hourly query evaluate over a million groups for 8 s, and then fail. A delta without a plan
+or on over 32 hosts has one bucket, and the rows outside a plan's core ranges share one, so a bucket spanned the gap.
+
+| Option | Result |
+|---|---|
+| Split such buckets | Not built. Buckets unite by a planned width, which these deltas lack, and each bucket costs an entry for each stratum. |
+| The time column's summary lists the ranges that have rows and are over a day apart | Chosen. Ranges add and subtract, and the byte format already allowed any number of bins. Ordinary rows have one range, and no further bytes. |
+
+A gateway intersects buckets and ranges, for the groups and for the share of a cut bucket. On 3 hosts, the query now lists its 338 groups
+in every state. Fitting takes 0.3 ns a row more, or 9 ns if a block spans over a day. A synopsis keeps 16 ranges, and one for each 1,024
+rows, up to 255; beyond that it closes the shortest gaps. Over a million groups of time are now refused before any pass.
+
 ## Wrong guesses
 
 - That more bins in fewer time buckets would win, since cut bins cause much of the error. They lost up to 8 points.

@@ -69,9 +69,9 @@ def _list_sources(
         require_columns(stored, [operand])
         column = PackedColumn(np.zeros(len(stored.rows.ranks), np.uint8), Encoding(0, 0, False, 1.0))
     remainder = computed.remainder if computed and conditions.remainder else None
-    is_rounded = None
-    if isinstance(operand, str) and not _has_whole_strata(grouping, choice, conditions):
-        is_rounded = view.get_shared(find_rounded_strata, index, choice.columns, operand)
+    is_rounded = view.get_shared(find_rounded_strata, index, choice.columns, operand) if column else None
+    if is_rounded is not None and _has_whole_strata(grouping, choice, conditions):
+        is_rounded = None
     for offset, own_conditions in _list_parts(grouping, choice, conditions):
         strata, groups = grouping.select_strata(choice, offset)
         if not len(strata):

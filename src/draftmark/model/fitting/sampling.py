@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.model.coding.reference import cap_outliers
 from draftmark.model.fitting.plan import SizeFunction
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.parts import Sample
@@ -13,18 +14,13 @@ from draftmark.model.synopsis.priorities import CODE_SHIFT, FRACTIONS, MAX_LEVEL
 _PROBABILITIES = np.minimum(1, FRACTIONS[:, None] / FRACTIONS)
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
 _MAX_FACTOR_SCALE, _BISECTION_COUNT = 1.6, 6
-_CAP_QUANTILE, _CAP_FACTOR = 0.995, 30
 _MIN_MEAN_MAGNITUDE = 1e-300  # Its reciprocal, times any scale, is finite.
 _UNIFORM_BITS = 50  # The product of such a number and a fraction is exact in float64.
 
 
 @np.errstate(over="ignore")
 def _compute_capped_mean(magnitudes: np.ndarray) -> float:
-    """A few outliers must not set the scale of the other rows' sizes."""
-    if not magnitudes.any():
-        return 0.0
-    cap = _CAP_FACTOR * np.quantile(magnitudes[magnitudes > 0], _CAP_QUANTILE, method="lower")
-    return float((np.minimum(magnitudes, cap) / len(magnitudes)).sum())
+    return float((cap_outliers(magnitudes) / len(magnitudes)).sum())
 
 
 def learn_size_function(measures: np.ndarray, size_weight: float) -> SizeFunction:
