@@ -1,6 +1,6 @@
 """numba types of LANE_COUNT numbers or booleans. LLVM maps them to the vector registers of any CPU.
 
-Vectors support arithmetic, bitwise and comparison operators, min, max, abs and np.sqrt. A scalar operand is converted
+Vectors support arithmetic, bitwise and comparison operators, min, max, abs and math.sqrt. A scalar operand is converted
 to the type of the lanes. A comparison gives a mask, which is a vector of booleans. No load or store checks bounds.
 """
 
@@ -133,7 +133,7 @@ for _name, _symbol in {"lt": "<", "le": "<=", "eq": "==", "ne": "!=", "ge": ">="
 _define_extreme(min, "<")
 _define_extreme(max, ">")
 _define_unary_function(abs, "fabs")
-_define_unary_function(np.sqrt, "sqrt")
+_define_unary_function(math.sqrt, "sqrt")
 
 
 @cache

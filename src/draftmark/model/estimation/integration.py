@@ -301,11 +301,11 @@ def _integrate_strata(
     outputs[_ROUNDING] = broadcast(0.0)
     if window.has_sums:
         outputs[_ROUNDING] = _bound_rounding(grids, value, tier, stratum, (minimum, maximum), (high_rows, high_sum))
-        margin, excess_values = _NOISE_LIMIT * np.sqrt(high_noise), min(excess, high_values)
+        margin, excess_values = _NOISE_LIMIT * math.sqrt(high_noise), min(excess, high_values)
         is_exact = (excess == 0) & (margin == 0)
         low_limit = max(low_limit, high_sum - margin - excess_values * max(maximum, 0.0))
         high_limit = min(high_limit, high_sum + margin - excess_values * min(minimum, 0.0))
-        margin = 2 * _NOISE_LIMIT * np.sqrt(noise) if len(filters.steps) else margin
+        margin = 2 * _NOISE_LIMIT * math.sqrt(noise) if len(filters.steps) else margin
         low_limit = select(is_exact, high_sum, select(minimum >= 0, max(low_limit, min_sum - margin), low_limit))
         high_limit = select(is_exact, high_sum, select(minimum >= 0, min(high_limit, max_sum + margin), high_limit))
     outputs[2 * ROWS + LOW], outputs[2 * ROWS + HIGH] = low_rows, high_rows
