@@ -67,7 +67,7 @@ Only the second correction had a test. `test_timeout_of_a_lagging_shard_postpone
 
 ## The switch to synopses
 
-Each change to an existing test between 1315b77 and 6fc24c1, checked by someone who did not write it. One deleted test hid a regression.
+Each change to an existing test between 1315b77 and 26ddf7d, checked by someone who did not write it. One deleted test hid a regression.
 [The corpus's entry](attack-corpus-on-synopses.md) lists the changed widths, which follow from the new intervals.
 
 | Test | Change | As strict? |
@@ -84,7 +84,10 @@ Each change to an existing test between 1315b77 and 6fc24c1, checked by someone 
 | `model/test_{window_training,row_expressions}` | Deleted: a trillion rows, values under NULLs, a query's memory limit | **No:** these still apply. Ported to `test_merging`, `test_fitting` and `test_row_expressions`. |
 | The other deleted tests of `model` and `bench` | Mixtures, error terms, cubes, extensions, the wire format | Yes: removed on purpose. Every error scenario remains. |
 | `model/test_rare_rows` | Three quotients are refused. | Yes: no bound exists, and two were `xfail` misses. |
-| `model/test_edge_cases`, `test_misleading_inputs` | New `xfail`: outliers widen sums; a stray time on many hosts | Strict and narrow, with coverage still asserted beside outliers. The first passed in 0.4.0. |
+| `model/test_edge_cases`, `test_misleading_inputs` | New `xfail`: outliers widen sums; a stray time on many hosts | Both were fixed (ee8876f), and pass unmarked. |
+| `model/synopsis_checks` | The time column's bins come from its summary; the largest size has no `max_scaled` limit. | Yes: counts and extremes are checked for each bin, and every sample has those rows. |
+| `gateway/test_sql_views` | New `xfail`: a grouping by weekday and hour is refused. | Strict, and of a new function. |
+| `coordinator/test_format_upgrade` | The upgraded view has the literal label 2. | Yes: the same bytes as before format 3. |
 | `bench/test_suite` | A mix below 95% is scored again with 100 queries. | **No:** that also discarded the first run's failed jobs, internal errors and significant classes. Both runs assert them now. A mix that misses 10% passes with a probability of 17%, and before of 12% (computed). |
 | `views/test_window_faults` | The total within 10⁻⁶ became 1% for each lane. | **No.** A deletion's sums are rounded, by 5 × 10⁻⁵ here, so the total must now lie in an interval of under 0.2%. |
 | `views/test_training_simulation` | 12 models became 64, and 80 ticks 160; one unchanged retry | On purpose: windows no longer merge, and 51 occur. **No** under retention, which has 80 ticks again. |
@@ -121,3 +124,4 @@ Redraws excuse only rates near the limit. The weakness is the old one: a first d
 
 `test_random_histories.py` rounds, adds, deletes and thins at random. In 31 seeds, none of 66,545 cells missed at confidence 0.999999.
 Its four seeds in CI fail if a deletion keeps the attained extremes, or the sketches unchanged.
+It had no `FILTER` at first, so it missed a lower bound of 1 in a group without filtered rows (8c8a649). With filters, nine seeds pass.

@@ -25,6 +25,11 @@ ROW_COUNT, CONFIDENCE = 40_000, 0.999999
 SKETCHES = tuple(SketchPlan(name, key, 200, 100.0) for name in ("user_id", "token") for key in ("", "site", "kind"))
 AGGREGATES = [f"{function}({name})" for function in ("MIN", "MAX") for name in ("weight", "debt", "large", "ts")]
 AGGREGATES += [f"COUNT(DISTINCT {name})" for name in ("user_id", "token", "site")] * 3
+AGGREGATES += [
+    f"{aggregate} FILTER (WHERE {condition})"
+    for aggregate in ("MAX(weight)", "COUNT(DISTINCT user_id)")
+    for condition in ("site = 1", "ts >= '1970-01-04 23:59'", "debt > -50")
+]
 CONDITIONS = ["TRUE"] * 4 + [
     "site IN (1, 2)",
     "site IS NULL OR site > 3",
