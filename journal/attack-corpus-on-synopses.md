@@ -94,9 +94,9 @@ Ported tests that no earlier run on synopses had included found three more defec
 
 | Defect | Cause | State |
 |---|---|---|
-| Three values of 1e9 among 200,000 near 50 took sums that exclude them from ±0.2% to ±24% | Sizes, and the rounding of sums, are relative to the mean magnitude. | Open. The sizes now use a capped mean. |
+| Three values of 1e9 among 200,000 near 50 took sums that exclude them from ±0.2% to ±24% | Sizes, and the rounding of sums, are relative to the mean magnitude. | [Fixed](synopsis-coding.md#sentinels) |
 | A text of 60 kB in 100,000 rows failed the pilot | The pilot decoded its dictionary. | Fixed |
-| On over 32 hosts, one stray time among the newest rows makes a grouping by minute exceed the limit of buckets | Such a delta has one time bucket. | Open |
+| On over 32 hosts, one stray time among the newest rows makes a grouping by minute exceed the limit of buckets | Such a delta has one time bucket. | [Fixed](synopsis-fitting.md#stray-times) |
 
 ## The known misses of 0.4.0
 

@@ -67,7 +67,7 @@ Only the second correction had a test. `test_timeout_of_a_lagging_shard_postpone
 
 ## The switch to synopses
 
-Each change to an existing test between 1315b77 and 26ddf7d, checked by someone who did not write it. One deleted test hid a regression.
+Each change to an existing test between 1315b77 and 1b877ae, checked by someone who did not write it. One deleted test hid a regression.
 [The corpus's entry](attack-corpus-on-synopses.md) lists the changed widths, which follow from the new intervals.
 
 | Test | Change | As strict? |

@@ -1,5 +1,7 @@
 """Extremes and distinct counts after random sequences of rounding, addition, deletion and thinning."""
 
+from itertools import product
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -108,8 +110,9 @@ def test_extremes_and_distinct_counts_are_covered(seed):
     synopses, parts = zip(*(draw_synopsis(random, schema, part, plan) for part in parts), strict=True)
     table = LocalTable(schema, pa.concat_tables(parts), ModelSet(schema, list(map(StoredSynopsis, synopses))))
     cell_count = 0
-    for _ in range(150):
-        aggregate, condition, grouping = map(random.choice, (AGGREGATES, CONDITIONS, GROUPINGS))
+    queries = [tuple(map(random.choice, (AGGREGATES, CONDITIONS, GROUPINGS))) for _ in range(150)]
+    queries += product(("COUNT(DISTINCT user_id)", "COUNT(DISTINCT token)"), ["TRUE"], GROUPINGS[1:5])
+    for aggregate, condition, grouping in queries:
         (aggregation,) = table.plan_query(
             sql := f"SELECT {aggregate} FROM events WHERE {condition} {grouping}"
         ).aggregations
