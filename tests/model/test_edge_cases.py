@@ -87,7 +87,7 @@ def test_table_without_options_or_numbers(build_model):
 
 
 @pytest.mark.parametrize("build_model", BUILDERS)
-def test_unfiltered_counts_of_every_key_are_exact_and_sums_nearly(build_model):
+def test_unfiltered_totals_of_every_key_are_exact(build_model):
     schema, rows = create_table(
         {"s": np.minimum(NUMBERS, 5000).astype(str), "i": NUMBERS % 2 * 8}, group_columns=("s",)
     )
@@ -96,7 +96,7 @@ def test_unfiltered_counts_of_every_key_are_exact_and_sums_nearly(build_model):
     )
     assert len(groups) == 5001
     assert groups["17",] == [(1, 1, 1), (8, 8, 8)]
-    assert groups["5000",] == [(15_000,) * 3, pytest.approx((60_000,) * 3, rel=0.001)]
+    assert groups["5000",] == [(15_000,) * 3, (60_000,) * 3]
 
 
 @pytest.mark.parametrize("build_model", BUILDERS)
