@@ -13,6 +13,7 @@ forced in a gateway of the test's own process, against real nodes.
 | An `INSERT` that hit `statement_timeout` was stored twice when sent again: 600,000 rows for 300,000, at each of 6 timeouts from 110 to 210 ms. | The wait for the rows to become visible followed the code that records a failure. | The wait is inside it. | `test_insert_that_is_canceled_after_storing_is_stored_once` |
 | A failed `COMMIT` left the rows of its first table, so a corrected transaction would double them. | Generated columns, dropped tables and revoked grants were checked only as each table was stored. | `INSERT` checks generated columns itself, and `COMMIT` checks every table first. | `test_commit_that_one_table_refuses_stores_no_rows_in_another`, script `generated_columns` |
 | A failed `INSERT`, a `DELETE` and the same `INSERT` reported success and stored nothing (injected). | The repetition took the first attempt's idempotency key, which only `TRUNCATE` expires. | The record has the tables' deletion counts, and the repetition is refused once. | `test_failed_insert_whose_rows_are_deleted_is_refused_once` |
+| That refusal, like the one for changed rows, had the SQLSTATE of an internal error. | `idempotency_conflict` had no mapping. | It is 55000. | The same |
 | Two equal `INSERT`s that failed together stored 3 rows for 2 (injected). | They overwrote one record. | One record for each attempt. | `test_equal_inserts_that_fail_concurrently_are_each_stored_once` |
 | A canceled retry made the next one store the rows again (injected). | It had deleted the record, outside the code that writes it again. | The deletion is inside it. | `test_retry_that_is_canceled_while_it_takes_the_failure_record` |
 | `DROP COLUMN` changed a view's rows: under `GROUP BY b` with an alias `b`, `DISTINCT *`, or positional aliases. | The check compared only the view's output columns. | It compares the plans. | Script `columns_that_views_read` |

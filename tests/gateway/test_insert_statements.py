@@ -126,13 +126,17 @@ def test_failed_insert_whose_rows_change_is_refused(session, run_statement, monk
     assert session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0] == 1
 
 
-def test_failed_insert_whose_rows_are_deleted_is_refused_once(session, run_statement, monkeypatch):
+def test_failed_insert_whose_rows_are_deleted_is_refused_once(cluster, session, run_statement, monkeypatch):
     table = session.create_table("n BIGINT")
     lose_acknowledgements(monkeypatch, DraftmarkError(ErrorCode.UNAVAILABLE, "no answer"))
     with pytest.raises(DraftmarkError, match="send the same INSERT again"):
         run_statement(sql := f"INSERT INTO {table} VALUES (1)")
     assert session.run_query(f"DELETE FROM {table}")["command"] == "DELETE 1"
-    assert_error(session.post_query(sql), 409, "idempotency_conflict", "a DELETE has run since")
+    with (
+        psycopg.connect(cluster.gateways[0].postgres_url, autocommit=True) as connection,
+        pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="a DELETE has run since"),
+    ):
+        connection.execute(sql)
     session.run_query(sql)
     assert count_rows(session, table) == 1
 
