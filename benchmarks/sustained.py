@@ -7,10 +7,12 @@ against `exact` at their watermarks. The run is shortened if its rows would fill
 same clients measure the cluster of another checkout. The last lines are the summary.
 """
 
+import contextlib
 import json
 import math
 import os
 import shutil
+import statistics
 import tempfile
 import time
 from collections import Counter
@@ -22,6 +24,7 @@ from pathlib import Path
 
 import psutil
 import pyarrow as pa
+from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.throughput import DEFAULT_INGEST_BYTES_PER_S, Benchmark, Report, create_parser, format_summary
 from draftmark.bench.accuracy import fetch_truth
@@ -44,6 +47,16 @@ _SCORING_THREAD_COUNT = 8
 _INTERVAL_COUNT = 10
 _PAUSED_INTERVAL_INDEX = 5
 _QUERIES_PER_S_PER_PROCESS = 200
+_METRIC_PREFIXES = tuple(
+    f"draftmark_{name}"
+    for name in (
+        "sampled_row_budget",
+        *(
+            f"{counter}_total"
+            for counter in ("offloaded_queries", "refinements", "audits", "errors", "scanning_queries")
+        ),
+    )
+)
 _MAX_DISK_SHARE = 0.9  # Of the free bytes. Three replicas and their logs take less than the raw size.
 
 
@@ -52,31 +65,76 @@ def open_target(directory: Path) -> Target:
     return Target(tuple(gateway.http_url for gateway in cluster.gateways), cluster.token, None, directory)
 
 
+def fetch_metrics(target: Target) -> Counter[str]:
+    """Sum the metrics of the gateways. A key is the name without its prefix, and the values of its labels."""
+    totals: Counter[str] = Counter()
+    for index in range(len(target.urls)):
+        with contextlib.closing(target.open_transport(index)) as transport:
+            text = transport.send_request("GET", "/metrics", response_timeout_s=10, retry_timeout_s=10).decode()
+        lines = "\n".join(line for line in text.splitlines() if line.startswith(_METRIC_PREFIXES))
+        for sample in (sample for family in text_string_to_metric_families(lines) for sample in family.samples):
+            name = sample.name.removeprefix("draftmark_").removesuffix("_total")
+            totals[".".join([name, *sample.labels.values()])] += sample.value
+    return totals
+
+
+def measure_process_cpu_s(target: Target) -> Counter[str]:
+    """Split the gateways' CPU time into event loops and worker processes, and add that of the clients."""
+    totals: Counter[str] = Counter()
+    for gateway in read_cluster_file(target.directory).gateways:
+        process = psutil.Process(gateway.pid)
+        totals["loop"] += sum(sum(thread[1:]) for thread in process.threads() if thread.id == gateway.pid)
+        totals["builder"] += sum(sum(child.cpu_times()[:4]) for child in process.children(recursive=True))
+    totals["client"] = sum(sum(child.cpu_times()[:2]) for child in psutil.Process().children())
+    return totals
+
+
 class Sampler:
     """Reads the table's status, and CPU seconds by role since its creation."""
 
     def __init__(self, target: Target, ingest_target: Target, table_name: str) -> None:
-        self._ingest_target, self._table_name = ingest_target, table_name
-        self._meter = CpuMeter(target)
+        self._target, self._ingest_target, self._table_name = target, ingest_target, table_name
+        self._meter, self._ingest_meter = CpuMeter(target), CpuMeter(ingest_target)
 
     def read_sample(self) -> Report:
         host_times = psutil.cpu_times()
         sample = {"time_s": time.monotonic(), "idle": host_times.idle + host_times.iowait, "steal": host_times.steal}
-        sample |= self._meter.measure_cpu_s()
+        sample |= {**self._meter.measure_cpu_s(), **measure_process_cpu_s(self._target)}
+        sample["ingest"] = self._ingest_meter.measure_cpu_s()["gateway"]
+        sample["budget"] = fetch_metrics(replace(self._target, urls=self._target.urls[:1]))["sampled_row_budget"]
         with self._ingest_target.connect_client() as client:
             return sample | client.get_status()["tables"][self._table_name]
 
 
 def summarize_interval(first: Report, last: Report, outcomes: Sequence[Outcome]) -> Report:
     latencies, elapsed_s = summarize_outcomes(outcomes), last["time_s"] - first["time_s"]
-    cpu_s = {role: last[role] - first[role] for role in ("gateway", "node", "idle", "steal")}
+    cpu_s = {role: last[role] - first[role] for role in ("gateway", "node", "idle")}
     return {
         **{name: latencies[name] for name in ("failure_count", "p50_ms", "p99_ms")},
         "gateway_cpu_ms": 1000 * cpu_s.pop("gateway") / len(outcomes),
         **{f"{role}_cores": value / elapsed_s for role, value in cpu_s.items()},
         **{name: last[name] for name in ("window_count", "delta_count")},
         "model_mb": last["model_bytes"] // 10**6,
+        "budget_m": last["budget"] / 1e6,
     }
+
+
+def summarize_costs(samples: Sequence[Report], outcomes: Sequence[Outcome]) -> Report:
+    """`loop` and `builder` are parts of `gateway`, which excludes the gateways that receive rows."""
+    first, last = samples[0], samples[-1]
+    roles = ("gateway", "loop", "builder", "ingest", "coordinator", "client", "steal")
+    summary = {f"{role}_cores": (last[role] - first[role]) / (last["time_s"] - first["time_s"]) for role in roles}
+    summary["send_delay_p99_ms"] = 1000 * statistics.quantiles((item.send_delay_s for item in outcomes), n=100)[-1]
+    return summary
+
+
+def summarize_classes(queries: Sequence[Query], outcomes: Sequence[Outcome]) -> Report:
+    """Each value is the median and the p99 in milliseconds."""
+    groups: dict[str, list[Outcome]] = {}
+    for outcome in outcomes:
+        groups.setdefault(queries[outcome.query_index].query_class, []).append(outcome)
+    rows = {name: summarize_outcomes(group) for name, group in sorted(groups.items())}
+    return {name: f"{row['p50_ms']:.0f}/{row['p99_ms']:.0f}" for name, row in rows.items()}
 
 
 def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[Outcome]) -> Report:
@@ -112,7 +170,7 @@ def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[
 
 def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mixes: Sequence[str]) -> Report:
     table_name, interval_s = plan.dataset.create_generator().schema.name, plan.duration_s / _INTERVAL_COUNT
-    _, schedule = build_schedule(replace(plan, checked_answer_count=0))
+    timed_queries, schedule = build_schedule(replace(plan, checked_answer_count=0))
     scored_plan = replace(plan, queries_per_s=plan.checked_answer_count / plan.duration_s)
     scored = {
         mix: build_schedule(replace(scored_plan, mix=mix, query_seed=plan.query_seed + 1)) for mix in scored_mixes
@@ -149,6 +207,9 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mi
         | summarize_interval(samples[0], samples[-1], outcomes)
         | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "visible_max_ms": ingest["ingest latency"][1]["max_ms"]}
         | {"memory_gb": psutil.virtual_memory().used / 1e9},
+        "costs": summarize_costs(samples, outcomes),
+        "counters": {name: round(count) for name, count in fetch_metrics(target).items() if count and "budget" not in name},
+        "classes": summarize_classes(timed_queries, outcomes),
     }
     for mix, (queries, items) in scored.items():
         kept = [outcome for outcome in scored_futures[mix].result() if items[outcome.query_index].keeps_answer]
