@@ -208,7 +208,9 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mi
         | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "visible_max_ms": ingest["ingest latency"][1]["max_ms"]}
         | {"memory_gb": psutil.virtual_memory().used / 1e9},
         "costs": summarize_costs(samples, outcomes),
-        "counters": {name: round(count) for name, count in fetch_metrics(target).items() if count and "budget" not in name},
+        "counters": {
+            name: round(count) for name, count in fetch_metrics(target).items() if count and "budget" not in name
+        },
         "classes": summarize_classes(timed_queries, outcomes),
     }
     for mix, (queries, items) in scored.items():
