@@ -16,6 +16,7 @@ from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.views import ViewDefinition
+from draftmark.table_sizes import measure_table
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
 DEFAULT_MAX_ERROR = 0.02
@@ -68,6 +69,10 @@ class QueryResult:
     time_bucket_us: int | None = None
     # Buffers by content type. It is None unless the result is cached and has been requested again.
     encoded_bodies: dict[str, list[Any]] | None = field(default=None, compare=False)
+
+    @cached_property
+    def table_bytes(self) -> int:
+        return measure_table(self.table)
 
     @cached_property
     def size_bytes(self) -> int:

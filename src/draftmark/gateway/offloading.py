@@ -22,7 +22,6 @@ from draftmark.gateway.api import QueryRequest, QueryResult, StreamedResult, Use
 from draftmark.gateway.process_load import FULL_BACKLOG_LOAD, OFFLOADED_QUERY_LOAD, QUERY_LOAD, ProcessLoad
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.connection import ErrorBody
-from draftmark.table_sizes import measure_table
 
 MIN_LOAD_DIFFERENCE = 2 * QUERY_LOAD
 MAX_SILENCE_S = 0.15
@@ -148,7 +147,7 @@ class QueryOffloader:
             return _Outcome(error=ErrorBody(error.code, error.message))
         finally:
             del self._accepted_tasks[query.query_id]
-        if isinstance(result, StreamedResult) or measure_table(result.table) > MAX_RESULT_BYTES:
+        if isinstance(result, StreamedResult) or result.table_bytes > MAX_RESULT_BYTES:
             return _Outcome()
         if result.encoded_bodies is not None:
             result = dataclasses.replace(result, encoded_bodies=None)

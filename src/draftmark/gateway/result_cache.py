@@ -7,7 +7,6 @@ from collections import OrderedDict
 from collections.abc import Hashable
 
 from draftmark.gateway.api import QueryResult
-from draftmark.table_sizes import measure_table
 
 MAX_SIZE_BYTES = 64 << 20
 MAX_CLOCK_AGE_S = 1.0  # How far now() may be behind in a cached answer.
@@ -49,7 +48,7 @@ class ResultCache:
         return entry.result
 
     def put_result(self, tick: int, key: Hashable, result: QueryResult, key_size_bytes: int, reads_clock: bool) -> None:
-        size_bytes = measure_table(result.table) + key_size_bytes + _ENTRY_OVERHEAD_BYTES
+        size_bytes = result.table_bytes + key_size_bytes + _ENTRY_OVERHEAD_BYTES
         if tick == self._tick and size_bytes <= MAX_SIZE_BYTES // 8 and key not in self._entries:
             self._entries[key] = entry = _Entry(
                 result, time.monotonic() + MAX_CLOCK_AGE_S if reads_clock else math.inf, 0

@@ -497,9 +497,8 @@ class GatewayService:
 
     def _mark_unmodeled_columns(self, schemas: list[TableSchema], request: QueryRequest) -> list[TableSchema]:
         """A plan for the models uses the expressions of the generated columns that are still being fitted."""
-        view = self._view_cache.latest_view
         return [
-            replace(each, unmodeled_columns=view.get_model_schema(each).unmodeled_columns)
+            replace(each, unmodeled_columns=self._view_cache.latest_view.get_model_schema(each).unmodeled_columns)
             if each.generated_columns and request.mode != "exact"
             else each
             for each in schemas

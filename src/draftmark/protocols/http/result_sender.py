@@ -14,7 +14,7 @@ from draftmark.gateway.api import QueryResult, StreamedResult
 from draftmark.protocols.http.results import ArrowEncoder, JsonEncoder, encode_arrow, encode_json
 from draftmark.protocols.result_limit import MAX_UNCOUNTED_RESULT_BYTES, RESULT_LIMIT, ResultHolder, add_buffer_bytes
 from draftmark.request_priority import ThreadPacer
-from draftmark.table_sizes import MAX_SLICE_BYTES, measure_table
+from draftmark.table_sizes import MAX_SLICE_BYTES
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 
@@ -44,15 +44,14 @@ class ResultSender:
         else:
             encode_result, content_type, max_inline_bytes = encode_json, "application/json", MAX_SLICE_BYTES
         bodies = {} if result.encoded_bodies is None else result.encoded_bodies
-        table_bytes, headers = measure_table(result.table), {"Content-Type": content_type}
+        table_bytes, headers = result.table_bytes, {"Content-Type": content_type}
         if table_bytes > _MAX_WHOLE_TABLE_BYTES or isinstance(result, StreamedResult):
             encoder = ArrowEncoder(result) if content_type == ARROW_CONTENT_TYPE else JsonEncoder(result)
             return await self.stream_result(request, result, user_name, encoder, headers)
         if table_bytes <= max_inline_bytes:
             if content_type not in bodies:
                 bodies[content_type] = [b"".join(encode_result(result))]
-            if len(bodies[content_type][0]) <= MAX_UNCOUNTED_RESULT_BYTES:
-                return web.Response(body=bodies[content_type][0], content_type=content_type)
+            return await _send_body(request, bodies[content_type][0], content_type, user_name, table_bytes)
         response = web.StreamResponse(headers=headers)
         with _hold_result(request, response, user_name, table_bytes) as holder:
             if content_type not in bodies:
@@ -68,7 +67,7 @@ class ResultSender:
         self, request: web.Request, result: QueryResult, user_name: str, encoder: ResultEncoder, headers: dict[str, str]
     ) -> web.StreamResponse:
         response, rows = web.StreamResponse(headers=headers), result.table
-        with _hold_result(request, response, user_name, measure_table(rows)) as holder:
+        with _hold_result(request, response, user_name, result.table_bytes) as holder:
             await _write_piece(request, response, encoder.encode_start(), holder)
             while rows is not None:
                 async for piece in self._encode_in_thread(encoder.encode_table(rows)):
@@ -104,6 +103,19 @@ def _hold_result(
         raise
     finally:
         holder.release_bytes(holder.size_bytes)
+
+
+async def _send_body(
+    request: web.Request, body: bytes, content_type: str, user_name: str, table_bytes: int
+) -> web.Response:
+    """Write the headers and `body` at once. On a busy gateway, each further write would wait for other queries."""
+    response = web.Response(body=body, content_type=content_type)
+    if len(body) > MAX_UNCOUNTED_RESULT_BYTES:
+        with _hold_result(request, response, user_name, table_bytes) as holder:
+            holder.reserve_bytes(len(body))
+            await response.prepare(request)
+            await response.write_eof()
+    return response
 
 
 async def _write_piece(

@@ -11,7 +11,7 @@ from draftmark.arrow_streams import WRITE_OPTIONS, encode_stream, encode_stream_
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 from draftmark.sql.planning.plan import find_may_be_empty_index
-from draftmark.table_sizes import measure_table, slice_table
+from draftmark.table_sizes import slice_table
 
 _JSON_SLICE_BYTES = 512 << 10
 _ARROW_SLICE_BYTES = 2 << 20
@@ -68,7 +68,7 @@ def encode_json(result: QueryResult) -> Iterator[bytes | memoryview]:
 
 
 def encode_arrow(result: QueryResult) -> Iterator[bytes | memoryview]:
-    if (size_bytes := measure_table(result.table)) <= _ARROW_SLICE_BYTES:
+    if (size_bytes := result.table_bytes) <= _ARROW_SLICE_BYTES:
         table = result.table.replace_schema_metadata(_encode_metadata(result))
         yield encode_stream_bytes(table) if size_bytes > _MAX_COPIED_BYTES else encode_stream(table).to_pybytes()
         return

@@ -376,7 +376,7 @@ class SelectPlan:
     joint_measure_count: int
     reads_clock: bool
 
-    @property
+    @cached_property
     def result_schema(self) -> pa.Schema:
         return self.output_schema.append(MAY_BE_EMPTY_FIELD) if self.stage.is_grouped else self.output_schema
 
