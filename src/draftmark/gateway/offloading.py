@@ -112,7 +112,7 @@ class QueryOffloader:
 
     def _choose_sibling(self) -> int | None:
         loads = self._table.loads
-        max_load = loads[self._index] % FULL_BACKLOG_LOAD - MIN_LOAD_DIFFERENCE
+        max_load = loads[self._index] % FULL_BACKLOG_LOAD - self._load.loop_load - MIN_LOAD_DIFFERENCE
         if max_load < 0 or not self._sibling_indices or self._offloaded_count >= _MAX_OFFLOADED_COUNT:
             return None
         index = min(self._sibling_indices, key=lambda index: loads[index])

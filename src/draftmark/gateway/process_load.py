@@ -14,6 +14,8 @@ OFFLOADED_QUERY_LOAD = 0.25
 FULL_BACKLOG_LOAD = 1e6  # Added while the process takes no offloaded query.
 
 _THREAD_CORE_LOAD = 8.0  # Inserts, model loading and large results run in threads, which contend for the GIL.
+# Forwarding costs CPU, which a busy host lacks. So a process counts its busy event loop, but only toward the others.
+_LOOP_CORE_LOAD = 6.0
 _AVERAGING_WINDOW_S = 0.5
 
 
@@ -34,8 +36,9 @@ class ProcessLoad:
         self._is_backlog_full = is_backlog_full
         self._query_load = 0.0
         self._thread_core_count = 0.0  # The CPU time per second outside the event loop, as a moving average.
+        self.loop_load = 0.0  # The same for the event loop, times _LOOP_CORE_LOAD.
         self._sample_time_s = -math.inf
-        self._sampled_cpu_s = 0.0
+        self._sampled_cpu_s = self._sampled_loop_cpu_s = 0.0
 
     @contextmanager
     def add_load(self, load: float) -> Iterator[None]:
@@ -52,14 +55,16 @@ class ProcessLoad:
         self._sampled_cpu_s += cpu_s
 
     def sample_threads(self, now_s: float) -> None:
-        cpu_s, elapsed_s = time.process_time() - time.thread_time(), now_s - self._sample_time_s
-        core_count = (cpu_s - self._sampled_cpu_s) / elapsed_s
-        self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _AVERAGING_WINDOW_S, 1)
-        self._sampled_cpu_s = cpu_s
+        loop_cpu_s, elapsed_s = time.thread_time(), now_s - self._sample_time_s
+        cpu_s, weight = time.process_time() - loop_cpu_s, min(elapsed_s / _AVERAGING_WINDOW_S, 1)
+        self._thread_core_count += ((cpu_s - self._sampled_cpu_s) / elapsed_s - self._thread_core_count) * weight
+        loop_load = _LOOP_CORE_LOAD * (loop_cpu_s - self._sampled_loop_cpu_s) / elapsed_s
+        self.loop_load += (loop_load - self.loop_load) * weight
+        self._sampled_cpu_s, self._sampled_loop_cpu_s = cpu_s, loop_cpu_s
         self.publish_load()
         self._sample_time_s = now_s
 
     def publish_load(self) -> None:
-        load = self._query_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
+        load = self._query_load + self.loop_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
         self.table.loads[self.index] = load + FULL_BACKLOG_LOAD * self._is_backlog_full()
         self.table.sample_times_s[self.index] = time.monotonic()
