@@ -301,7 +301,7 @@ class GatewayService:
 
     async def commit_inserts(self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User) -> None:
         deadline = time.monotonic() + get_timeout_s(request, _INSERT_TIMEOUT_S)
-        await self._wait_for_rows(await self._table_writer.store_inserts(inserts, None, user, deadline))
+        await self._table_writer.store_inserts(inserts, None, user, deadline, self._wait_for_rows)
 
     async def _wait_for_rows(self, tick: int) -> None:
         with suppress(DraftmarkError):  # The rows are stored, so the statement must not fail.
@@ -337,7 +337,9 @@ class GatewayService:
         if isinstance(statement, Insert):
             insert = await self._evaluate_insert(statement, request, user, backlog_entry)
             command, deadline = insert.command, time.monotonic() + timeout_s
-            tick = await self._table_writer.store_inserts([insert], request.idempotency_key, user, deadline)
+            tick = await self._table_writer.store_inserts(
+                [insert], request.idempotency_key, user, deadline, self._wait_for_rows
+            )
         else:
             await self._catalog.refresh(timeout_s)
             user = await self._authorize_user(user, "writer", timeout_s)
@@ -352,7 +354,7 @@ class GatewayService:
                     result = await self._run_exact_query(statement.select, request, user, backlog_entry)
                 row_count, tick = await self._table_writer.create_table(statement, columns, result, user, timeout_s)
                 command = f"SELECT {row_count}" if statement.has_data else command
-        await self._wait_for_rows(tick)
+            await self._wait_for_rows(tick)
         view = self._view_cache.latest_view
         return dataclasses.replace(
             label_result(pa.table({}), request, view, command), watermark=format_watermark(max(tick, view.tick))
