@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -89,6 +90,11 @@ def _set_start_barrier(barrier: Barrier) -> None:
     _start_barrier = barrier
 
 
+def _initialize_worker(barrier: Barrier) -> None:
+    os.setsid()  # Linux's autogroup would give all workers together only the CPU share of one local gateway.
+    _set_start_barrier(barrier)
+
+
 def wait_for_start() -> float:
     """Wait until every worker and the parent are ready; return time.monotonic(), which processes of a host share."""
     _start_barrier.wait(_WORKER_START_TIMEOUT_S)
@@ -113,11 +119,15 @@ def start_workers(worker_count: int) -> Iterator[SubmitTask]:
         future.add_done_callback(abort_on_error)
         return future
 
-    with ProcessPoolExecutor(worker_count, context, _set_start_barrier, (barrier,)) as pool:
+    with ProcessPoolExecutor(worker_count, context, _initialize_worker, (barrier,)) as pool:
         try:
             yield submit_task
         except BrokenBarrierError as error:
             raise (errors[0] if errors else error) from None
+        except KeyboardInterrupt:  # The terminal does not signal other sessions.
+            for worker in multiprocessing.active_children():
+                worker.terminate()
+            raise
         finally:
             barrier.abort()
 
