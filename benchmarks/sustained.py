@@ -221,7 +221,7 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mi
 
 def main() -> None:
     parser = create_parser(__doc__.splitlines()[0])
-    parser.set_defaults(query_gateways=16, rows=60_000_000, duration=300, check=300, mix="standard")
+    parser.set_defaults(query_gateways=21, rows=60_000_000, duration=300, check=300, mix="standard")
     parser.add_argument("--scored-mix", nargs="+", default=_SCORED_MIXES, help="the mixes of the --check queries")
     options = parser.parse_args()
     row_bytes = DatasetSpec(options.generator, options.seed, 100_000).create_generator().schema.raw_row_bytes

@@ -60,7 +60,7 @@ def cluster() -> None:
 @cluster.command("up")
 @_directory_option
 @click.option("--nodes", type=int, help="Number of nodes in a new cluster.  [default: 3]")
-@click.option("--gateways", type=int, help="Number of gateways in a new cluster.  [default: one per 2 cores, up to 16]")
+@click.option("--gateways", type=int, help="Number of gateways in a new cluster.  [default: 3 per 4 cores, up to 24]")
 @click.option("--hosts", type=int, help="Number of simulated servers in a new cluster.  [default: 1]")
 @click.option("--coordinator", type=click.Choice(["embedded", "etcd"]), help="[default: embedded]")
 @_settings_option
@@ -76,7 +76,7 @@ def start_cluster(
 ) -> None:
     """Start a cluster on this host, or the stopped processes of the one in --directory."""
     node_count = 3 if nodes is None else nodes
-    gateway_count = min(max(count_usable_cores() // 2, 1), 16) if gateways is None else gateways
+    gateway_count = min(max(3 * count_usable_cores() // 4, 1), 24) if gateways is None else gateways
     host_count = 1 if hosts is None else hosts
     cluster_file = local.start_cluster(
         directory, node_count, gateway_count, coordinator or "embedded", changes, wait, host_count
