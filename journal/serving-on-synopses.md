@@ -1,10 +1,10 @@
 # Serving 2,000 queries/s from synopses on one host
 
-**The target is missed.** 1,500 queries/s had a p99 of 122 and 140 ms. At 2,000/s the host is saturated: the best p99 was
-349 ms, and training starves. The path outside estimation takes 3.6 to 4.9 ms on a loaded host, against a target of 1.
+**The target is missed.** 1,500 queries/s had a p99 of 122 and 140 ms. At 2,000/s the host is saturated: one of the last
+three runs met the p99, and training falls behind. The path outside estimation takes 3.6 to 4.9 ms on a loaded host, against a target of 1.
 
 Full-size figures are from `benchmarks.sustained` on an otherwise idle host of 32 vCPUs: 32 nodes, 3 ingest gateways, 20M to
-40M settled `freight` rows, 2M rows/s and a paused node. **The runs lasted 35 or 40 s, not five minutes,** and scored 24 or 40
+40M settled `freight` rows, 2M rows/s and a paused node. **The runs lasted 35 to 50 s, not five minutes,** and scored 24 or 40
 ad hoc queries, too few for a share.
 
 ## Roofline
@@ -12,7 +12,7 @@ ad hoc queries, too few for a share.
 At 2,000/s, nodes take 7 to 9 cores, ingest gateways 2, clients 2.4 and the coordinator 0.1. That leaves about 18 cores, or
 9 ms a query with no idle time. A query takes 8.5 to 9.1 ms at the minimum effort. 16 gateways have only 8 ms for each query, so
 they refuse queries while cores are idle. The clients' p99 send delay was 41 to 165 ms at 2,000/s, and 24 to 32 at 1,500/s.
-It is part of the latency, so **at 2,000/s the clients' wait for a core is a part of the limit.**
+It is part of the latency. With a session for each client process (see below), it is 10 to 13 ms at 2,000/s.
 
 | Estimation | Queries/s | Query gateways | Failed | p99, ms | CPU a query, ms | Visible after, s |
 |---|---|---|---|---|---|---|
@@ -46,7 +46,7 @@ the request's bytes to the response's. That was not built.
 | 3. A busy event loop counts toward the load that siblings see | See below | Kept |
 | No offloading | The first three rows above: a higher p99, and no less CPU | Rejected |
 | Running the stages of 12 queries in cohorts, for warm caches | Outside estimation: 3.6, 3.7, 3.7 ms to 3.3, 3.2, 3.5 | Rejected: it needs a backlog of 12 |
-| 21 or 22 query gateways instead of 16 | From 1,500 answers/s to 2,000 | Not the default: saturated, they starve training |
+| 21 or 22 query gateways instead of 16 | From 1,500 answers/s to 2,000 | Kept: the default is 24, with those for ingest |
 
 Option 3, three alternating runs at 2,000/s on 21 query gateways:
 
@@ -55,12 +55,26 @@ Option 3, three alternating runs at 2,000/s on 21 query gateways:
 | Without | 22,993, 30,545, 30,284 | 7,956, 536, 236 | Failed, 892, 785 | 7.4, 8.5, 8.5 | 33, 29, 29 |
 | With | 5,948, 6,146, 7,332 | 0, 1,786, 20 | 395, failed, 359 | 8.5, 8.5, 8.9 | 25, 30, 18 |
 
+## Sessions
+
+Linux's autogroup gives each session an equal share of a saturated host. Each gateway has one, and all 32 nodes share one, as
+the clients did. The commit "Give each local node its own session" tried the alternative, and the next reverted it. Three
+alternating runs of 50 s at 2,000/s, on the default 24 gateways:
+
+| Sessions of the nodes | Failed, of 100,000 | p99, ms | CPU a query, ms | Node cores | Visible after, s | Certified |
+|---|---|---|---|---|---|---|
+| One (kept) | 2,748, 0, 0 | Failed, 355, 215 | 8.0, 8.9, 8.8 | 7.6, 6.8, 6.8 | 29, 20, 24 | 38/55, 32/52, 42/57 |
+| One each | 18,043, 14,007, 12,820 | Failed | 8.9, 8.9, 9.1 | 8.2, 8.4, 8.2 | 14, 14, 11 | Not comparable |
+
+The hypervisor took 1.3 cores in the first run. **The kept option meets the rate only because training gets about 1.4 cores
+less than it would take,** so a run of five minutes may well fail. A weight between the two was not tried.
+
 ## Wrong guesses, and what is left
 
 - Reading fewer sampled rows was to absorb the load. It takes a query from 21 ms to 9 or 14, and the rest is fixed.
 - Forwarding a fifth as many queries was to save 0.6 ms a query. No saving shows.
 - Repeating a top-N estimate with wider intervals looked costly. It occurred in under 1% of the queries.
-- **A saturated host starves the deltas.** They then arrive every 10 s or more, and in three of the last six runs some answers
-  were stale. In one, 2,185 queries were also refused as unavailable. Deltas need priority over queries.
+- **A saturated host starves the deltas.** They then arrive every 10 s or more, and in four of nine runs on 21 query gateways some answers
+  were stale. In one, 2,185 queries were also refused as unavailable. The cause is the nodes' shared session.
 - At 1,500/s, the interval with the paused node had a p99 of 117 and 134 ms, like the others. One user's `exact` queries, and
   the PostgreSQL protocol, were not measured under this load.
