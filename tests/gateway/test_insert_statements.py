@@ -1,7 +1,7 @@
 """INSERT and CREATE TABLE AS when they fail, and when they are sent again."""
 
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import psycopg
 import pytest
@@ -68,6 +68,28 @@ def test_failed_insert_is_stored_once_through_another_gateway(session, run_state
     for expected_count in (500, 1000):
         session.run_query(sql)
         assert count_rows(session, table) == expected_count
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_insert_that_is_canceled_after_storing_is_stored_once(
+    cluster, session, open_gateway, monkeypatch, is_transaction
+):
+    table = session.create_table("n BIGINT")
+    request = QueryRequest(f"INSERT INTO {table} VALUES (1)")
+
+    async def run_insert():
+        async with open_gateway() as gateway:
+            monkeypatch.setattr(gateway, "_wait_for_rows", AsyncMock(side_effect=asyncio.CancelledError))
+            user = await gateway.authenticate_token(cluster.token)
+            with pytest.raises(asyncio.CancelledError):
+                if is_transaction:
+                    await gateway.commit_inserts([await gateway.prepare_insert(request, user)], request, user)
+                else:
+                    await gateway.execute_statement(request, user)
+
+    asyncio.run(run_insert())
+    session.run_query(request.sql)
+    assert count_rows(session, table) == 1
 
 
 def test_equal_inserts_that_fail_concurrently_are_each_stored_once(cluster, session, open_gateway, monkeypatch):
