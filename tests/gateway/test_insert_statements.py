@@ -92,6 +92,22 @@ def test_insert_that_is_canceled_after_storing_is_stored_once(
     assert count_rows(session, table) == 1
 
 
+@pytest.mark.parametrize("idempotency_key", [None, "key"])
+def test_insert_waits_for_its_rows_once(cluster, session, open_gateway, monkeypatch, idempotency_key):
+    """A cancellation during a second wait would not be recorded, so a repetition would store the rows again."""
+    request = QueryRequest(
+        f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)", idempotency_key=idempotency_key
+    )
+
+    async def run_insert():
+        async with open_gateway() as gateway:
+            monkeypatch.setattr(gateway, "_wait_for_rows", wait_for_rows := AsyncMock())
+            await gateway.execute_statement(request, await gateway.authenticate_token(cluster.token))
+            return wait_for_rows.await_count
+
+    assert asyncio.run(run_insert()) == 1
+
+
 def test_equal_inserts_that_fail_concurrently_are_each_stored_once(cluster, session, open_gateway, monkeypatch):
     table = session.create_table("n BIGINT")
     request = QueryRequest(f"INSERT INTO {table} VALUES (1)")

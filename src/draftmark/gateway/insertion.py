@@ -108,7 +108,7 @@ class TableWriter:
         idempotency_key: str | None,
         user: User,
         deadline: float,
-        wait_for_rows: Callable[[int], Awaitable[None]] | None = None,
+        wait_for_rows: Callable[[int], Awaitable[None]],
     ) -> int:
         """Return the last tick of the rows, or 0 if there are none.
 
@@ -124,7 +124,8 @@ class TableWriter:
             await self._check_batches(batches, user, deadline)
         if idempotency_key is not None:
             check_idempotency_key(idempotency_key)
-            return await self._store_batches(batches, idempotency_key, user, deadline)
+            await wait_for_rows(last_tick := await self._store_batches(batches, idempotency_key, user, deadline))
+            return last_tick
         digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)]))
         prefix = f"{FAILED_INSERTS_PREFIX}{next(iter(batches)).table_id}/"
         statement_prefix = f"{prefix}{digest.hexdigest()[:32]}/"
@@ -140,8 +141,7 @@ class TableWriter:
             if attempt is not first_attempt and (has_deletion := await self._has_later_deletion(attempt, deadline)):
                 raise _build_conflict_error("a DELETE has run")
             last_tick = await self._store_batches(batches, attempt.idempotency_key, user, deadline)
-            if wait_for_rows:
-                await wait_for_rows(last_tick)
+            await wait_for_rows(last_tick)
             return last_tick
         except BaseException as error:
             if isinstance(error, DraftmarkError) and error.code is ErrorCode.IDEMPOTENCY_CONFLICT:

@@ -354,7 +354,7 @@ class GatewayService:
                     result = await self._run_exact_query(statement.select, request, user, backlog_entry)
                 row_count, tick = await self._table_writer.create_table(statement, columns, result, user, timeout_s)
                 command = f"SELECT {row_count}" if statement.has_data else command
-        await self._wait_for_rows(tick)
+            await self._wait_for_rows(tick)
         view = self._view_cache.latest_view
         return dataclasses.replace(
             label_result(pa.table({}), request, view, command), watermark=format_watermark(max(tick, view.tick))
