@@ -82,3 +82,26 @@ So at the default budget, the synopses take about half the time at 20M rows, and
 3. **Memory.** Cap each stratum's rows in the copies, and narrow the grids. 60 TB also needs thinning by age.
 4. **An incremental store.** A new delta now means merging and laying out the deltas' synopsis again.
 5. **What the old models do and these do not:** exact unfiltered float sums on few hosts, `COUNT(DISTINCT)` of identifiers, and cubes.
+
+## After the move to the cluster
+
+The same commands at d0fef0b, with the nodes' own steps, sketches and exact totals in the files. The small tables have the new seed 31.
+Each figure is one run, on a loaded host.
+
+| Certified; within 2% | Settled | Streaming on 32 hosts |
+|---|---|---|
+| `freight` | 74.3 / 99.6; 97.7 / 100 | 61.3 / 97.9; 93.6 / 99.9 |
+| `shipments_2` | 74.0 / 98.2; 95.6 / 99.4 | 69.1 / 96.8; 95.1 / 99.8 |
+| `cdn_requests` | 68.8 / 97.9; 94.4 / 99.8 | 62.6 / 97.2; 93.0 / 99.5 |
+| `ad_bids` | 75.2 / 100; 97.1 / 100 | 68.5 / 99.9; 95.0 / 100 |
+
+At 400M rows the models now add 21.5 certified points, for 9.2% traffic. At 4 billion rows, seed 11, with 5.8% traffic and 11.2 GB:
+
+| Budget of sampled rows | Mean rows read | Certified | Within 2% | CPU, ms: mean; p99 |
+|---|---|---|---|---|
+| 2M | 1.2M | 48.3 / 62.0 | 76.4 / 90.4 | 10; 40 |
+| 6M | 3.2M | 53.0 / 71.3 | 80.8 / 94.1 | 17; 70 |
+| 20M | 6.6M | 54.8 / 76.4 | **83.5** / 96.7 | 30; 164 |
+
+**The share within 2% still misses the required 85.** [The estimate's proxy](synopsis-estimate.md) had predicted 84.9, and 5.3% traffic. It
+refitted the grids of an older stream, whose sample gave up no bytes to exact totals. Which of the differences costs the 1.4 points was not traced.
