@@ -73,7 +73,7 @@ def test_life_cycle(directory, coordinator, member_count):
     output = run_command("cluster", "up", "--directory", directory, "--nodes", 3, "--coordinator", coordinator)
     cluster = read_cluster_file(directory)
     assert stat.S_IMODE((directory / "cluster.json").stat().st_mode) == 0o600
-    gateway_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), 16)
+    gateway_count = min(max(3 * len(os.sched_getaffinity(0)) // 4, 1), 24)
     assert (len(cluster.nodes), len(cluster.gateways), len(cluster.coordinators)) == (3, gateway_count, member_count)
     assert read_status(directory)["is_healthy"]
     insert_rows(directory)
