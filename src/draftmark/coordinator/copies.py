@@ -225,7 +225,6 @@ class CopiedCoordinator:
     def __init__(self, coordinator: Coordinator, copies: CopyClient) -> None:
         self._coordinator = coordinator
         self._copies = copies
-        self.get_clock_gain_s = coordinator.get_clock_gain_s  # Each query calls it, and `__getattr__` is slow.
 
     def __getattr__(self, name: str) -> object:
         return getattr(self._coordinator, name)
