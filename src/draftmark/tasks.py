@@ -34,6 +34,22 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
+async def wait_for_result(awaitable: Awaitable[ResultT], timeout_s: float | None) -> ResultT:
+    """Like `asyncio.wait_for`, which in Python 3.11 discards a cancellation that coincides with the result.
+
+    Unlike `asyncio.timeout`, it prefers a result that has arrived while the event loop was blocked.
+    """
+    future = asyncio.ensure_future(awaitable)
+    try:
+        await asyncio.wait([future], timeout=timeout_s)
+    finally:
+        if is_pending := future.cancel():
+            await asyncio.gather(future, return_exceptions=True)
+    if is_pending:
+        raise TimeoutError
+    return future.result()
+
+
 async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
     """Like `asyncio.gather`, but the first error also cancels the other coroutines.
 

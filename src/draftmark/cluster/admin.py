@@ -25,7 +25,7 @@ from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT, describe_unplaced_shards, survey_nodes
-from draftmark.tasks import cancel_tasks, gather_bounded
+from draftmark.tasks import cancel_tasks, gather_bounded, wait_for_result
 
 _PING_TIMEOUT_S = 2.0
 _SURVEY_INTERVAL_S = 2.0
@@ -100,7 +100,7 @@ async def _describe_failure(config: ProcessConfig) -> str:
     coordinator = connect_coordinator(config.coordinator, config.secret)
     try:
         with suppress(TimeoutError):
-            await asyncio.wait_for(coordinator.read_recent_prefix(SETTINGS_KEY, 0), 1.0)
+            await wait_for_result(coordinator.read_recent_prefix(SETTINGS_KEY, 0), 1.0)
         return ""
     except DraftmarkError as error:
         return f": {error}"

@@ -19,6 +19,7 @@ from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord,
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.replication.survey import Problem, describe_training, survey_nodes
+from draftmark.tasks import wait_for_result
 from draftmark.ticks import format_watermark
 
 _GATEWAY_TIMEOUT_S = 10.0
@@ -126,7 +127,7 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
 
 async def _inspect_view(context: ProcessContext) -> tuple[Manifest, list[Problem]]:
     try:
-        manifest = await asyncio.wait_for(read_published_manifest(context), _MANIFEST_TIMEOUT_S)
+        manifest = await wait_for_result(read_published_manifest(context), _MANIFEST_TIMEOUT_S)
     except (DraftmarkError, TimeoutError):
         return Manifest(), [
             Problem("unreadable_view", "coordinator", "no node serves the manifest of the published view")

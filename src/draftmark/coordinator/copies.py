@@ -16,7 +16,7 @@ from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
 from draftmark.rpc.method import RequestT, ResponseT
-from draftmark.tasks import cancel_tasks
+from draftmark.tasks import cancel_tasks, wait_for_result
 
 logger = logging.getLogger(__name__)
 
@@ -105,7 +105,7 @@ class CopyClient:
     async def request_copies(self) -> None:
         """Like `refresh_copies`, for changes that must work while nodes are down. The controller's refresh follows."""
         with suppress(DraftmarkError, TimeoutError):
-            await asyncio.wait_for(self.refresh_copies(), _REQUEST_TIMEOUT_S)
+            await wait_for_result(self.refresh_copies(), _REQUEST_TIMEOUT_S)
 
     async def run_refreshes(self) -> None:
         while True:

@@ -13,7 +13,7 @@ from draftmark.coordinator.base import Coordinator, Entry, Snapshot
 from draftmark.coordinator.records import ClusterSettings, ControllerRecord, EpochRecord, NodeRecord, ShardRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
-from draftmark.tasks import restart_on_failure
+from draftmark.tasks import restart_on_failure, wait_for_result
 
 logger = logging.getLogger(__name__)
 
@@ -157,7 +157,7 @@ class Topology:
             except DraftmarkError as error:
                 logger.warning("watching the coordinator directly, because the topology relay failed: %s", error)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._follow_coordinator(), _RELAY_RETRY_DELAY_S)
+                await wait_for_result(self._follow_coordinator(), _RELAY_RETRY_DELAY_S)
         await self._follow_coordinator()
 
     async def _follow_coordinator(self) -> None:

@@ -19,7 +19,7 @@ from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.storage.commands import AppendRows, Command, Result, RowsAppended
-from draftmark.tasks import restart_on_failure
+from draftmark.tasks import restart_on_failure, wait_for_result
 
 logger = logging.getLogger(__name__)
 
@@ -130,7 +130,7 @@ class Dispatcher:
             if not self._pacer.is_round_full(len(self._pending), self._pending_bytes):
                 self._is_round_full.clear()
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._is_round_full.wait(), self._pacer.deadline_s - time.monotonic())
+                    await wait_for_result(self._is_round_full.wait(), self._pacer.deadline_s - time.monotonic())
             start_s, chunk_count, size_bytes = time.monotonic(), len(self._pending), self._pending_bytes
             shard_ids: set[int] = set()
             for schema, group in self._take_round().items():

@@ -71,6 +71,7 @@ from draftmark.storage.commands import (
 )
 from draftmark.storage.shard_state import ABANDONED_TICK, LOST_TICK, MAX_TICK, UNKNOWN_DIGEST, is_same_digest
 from draftmark.storage_types import ARROW_TYPES
+from draftmark.tasks import wait_for_result
 
 CHUNK_BYTES = 8 << 20
 MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
@@ -657,7 +658,7 @@ class BatchWriter:
         command = ListMapVersions(table_id)
         futures = [self._dispatcher.submit_command(shard_id, command) for shard_id in self._context.topology.shards]
         try:
-            results = await asyncio.wait_for(asyncio.gather(*futures), _MAP_VERSIONS_TIMEOUT_S)
+            results = await wait_for_result(asyncio.gather(*futures), _MAP_VERSIONS_TIMEOUT_S)
         except TimeoutError:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "a shard did not list its unfinished batches") from None
         return {version for result in results if isinstance(result, MapVersions) for version in result.versions}

@@ -15,6 +15,8 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from draftmark.tasks import wait_for_result
+
 _MAX_POLL_INTERVAL_S = 0.1
 # A slow disk must not block the event loop. One thread keeps the operations on a slot in order.
 _EXECUTOR = ThreadPoolExecutor(1, "host-slots")
@@ -50,7 +52,7 @@ async def hold_slot(
     with contextlib.ExitStack() as stack:
         stack.callback(_EXECUTOR.submit, release_slot)
         poll_interval_s = 0.005
-        while not await asyncio.wait_for(asyncio.wrap_future(_EXECUTOR.submit(acquire_slot)), disk_timeout_s):
+        while not await wait_for_result(asyncio.wrap_future(_EXECUTOR.submit(acquire_slot)), disk_timeout_s):
             await asyncio.sleep(poll_interval_s * random.uniform(0.5, 1.0))
             poll_interval_s = min(1.5 * poll_interval_s, _MAX_POLL_INTERVAL_S)
         if slot is not None:

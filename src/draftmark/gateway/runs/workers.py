@@ -24,6 +24,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.runs.building import BuildRequest, build_run
 from draftmark.model.estimation.sample_layout import allocate_zeros
 from draftmark.storage.model_files import Buffer
+from draftmark.tasks import wait_for_result
 
 logger = logging.getLogger(__name__)
 
@@ -149,7 +150,7 @@ class WorkerPool:
                 return await loop.run_in_executor(executor, _build_in_thread, request, contents)
             call = executor.submit(_call_worker, connection, request, contents)
             try:
-                content = await asyncio.wait_for(asyncio.wrap_future(call), timeout_s)
+                content = await wait_for_result(asyncio.wrap_future(call), timeout_s)
             except BaseException as error:
                 connection.shutdown(socket.SHUT_RDWR)
                 call.add_done_callback(lambda _, close=connection.close: close())  # type: ignore[misc]
