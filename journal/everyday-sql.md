@@ -67,8 +67,14 @@ PostgreSQL clients have no idempotency key, and two equal statements must both s
 | Option | Outcome |
 |---|---|
 | A key from the statement's text | Loses the rows of a deliberate repetition. |
-| Record the key before each attempt | Two more coordinator writes for each statement, and a concurrent equal statement looks like a retry. |
-| **Record the key when an attempt fails** | Chosen. It costs one read for each statement. It misses a gateway that dies, or cannot reach the coordinator. |
+| Record the key when an attempt fails | Chosen first, for its single read. It stored rows twice after a gateway died or a client disconnected. |
+| Clients send a random `idempotency_key` | A second run of `draftmark sql` has another key, so it no longer resumes the first. |
+| **Record the key before each attempt, with a lease** | Chosen. Two coordinator writes for each statement, beside a wait of about 2 s for its rows. |
+
+A concurrent equal statement looks like a retry until the first one ends, so it waits for that. A paused gateway may
+wake after its record was taken over. It must then fail, because the other request now counts those rows as its own.
+The clients number their attempts, so that a delayed first attempt cannot leave a record after its retry has succeeded,
+which would swallow the next deliberate repetition. Without a key, a success that was sent but not received is undecidable.
 
 pandas and dbt insert inside transaction blocks. Storing at once would leave rows after `ROLLBACK`, and a rerun would
 double them. The session therefore holds the rows until its commit. A statement that would miss them is refused: storing

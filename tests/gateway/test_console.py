@@ -445,3 +445,12 @@ def test_link_is_copied(page):
     page.click("#share")
     expect(page.locator("#share-outcome")).to_have_text("Copied.")
     assert "#query?sql=SELECT+1" in page.evaluate("navigator.clipboard.readText()")
+
+
+def test_insert_whose_response_is_lost_is_stored_once(page, session):
+    table = session.create_table("n BIGINT")
+    page.route("**/v1/query", lambda route: route.fetch() and route.abort(), times=1)
+    with page.expect_response("**/v1/query") as response:
+        run_query(page, f"INSERT INTO {table} VALUES (1)")
+    assert (response.value.request.post_data_json["attempt"][1], response.value.status) == (1, 200)
+    assert session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0] == 1

@@ -9,6 +9,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import insertion
 from draftmark.gateway.api import QueryRequest
+from draftmark.gateway.insert_attempts import InsertAttempt
 from draftmark.ingest.writer import BatchWriter
 from tests.gateway.session import assert_error
 
@@ -83,7 +84,7 @@ def test_insert_that_is_canceled_after_storing_is_stored_once(
             user = await gateway.authenticate_token(cluster.token)
             with pytest.raises(asyncio.CancelledError):
                 if is_transaction:
-                    await gateway.commit_inserts([await gateway.prepare_insert(request, user)], request, user)
+                    await gateway.commit_inserts([await gateway.prepare_insert(request, user)], request, user, Mock())
                 else:
                     await gateway.execute_statement(request, user)
 
@@ -112,11 +113,13 @@ def test_equal_inserts_that_fail_concurrently_are_each_stored_once(cluster, sess
     table = session.create_table("n BIGINT")
     request = QueryRequest(f"INSERT INTO {table} VALUES (1)")
     lose_acknowledgements(monkeypatch, DraftmarkError(ErrorCode.UNAVAILABLE, "no answer"))
-    write_and_fail, barrier = BatchWriter.write_batch, asyncio.Barrier(2)
+    write_record, barrier = InsertAttempt._write_record, asyncio.Barrier(2)
 
-    async def write_concurrently(*arguments):
-        await barrier.wait()
-        await write_and_fail(*arguments)
+    async def write_concurrently(attempt, record):
+        """An attempt that finds the record of the other would wait for it."""
+        if attempt._record_key not in await attempt._coordinator.list_keys(attempt._record_key):
+            await barrier.wait()
+        await write_record(attempt, record)
 
     async def run_inserts():
         async with open_gateway() as gateway:
@@ -124,7 +127,7 @@ def test_equal_inserts_that_fail_concurrently_are_each_stored_once(cluster, sess
             statements = [gateway.execute_statement(request, user) for _ in range(2)]
             return await asyncio.gather(*statements, return_exceptions=True)
 
-    monkeypatch.setattr(BatchWriter, "write_batch", write_concurrently)
+    monkeypatch.setattr(InsertAttempt, "_write_record", write_concurrently)
     monkeypatch.setattr("draftmark.gateway.service._INSERT_TIMEOUT_S", 0.1)  # Less than the delay of a retry.
     assert [error.code for error in asyncio.run(run_inserts())] == [ErrorCode.UNAVAILABLE] * 2
     for _ in range(2):

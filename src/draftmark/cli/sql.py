@@ -32,6 +32,7 @@ _JSON_CONTROL = re.compile(r"[\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 @click.option("--min-watermark", help="Wait for this watermark.")
 @click.option("--as-of", help="With --mode exact: cover precisely this watermark.")
 @click.option("--time-zone", help="Default: UTC.")
+@click.option("--idempotency-key", help="With an INSERT: a repetition with this key stores each row once.")
 @click.argument("statement")
 def sql(client: Client, output_format: str, statement: str, **options: object) -> None:
     """Run one SQL STATEMENT, or with "-" the one on standard input."""

@@ -44,6 +44,7 @@ DEFAULT_PARALLELISM = 4
 _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 _QUERY_HEADERS = {"Accept": _ARROW_CONTENT_TYPE, "Content-Type": "application/json"}
 _QUERY_PATTERN = re.compile(r"[\s(;]*(select|with|explain|show|describe|values|table)\b", re.IGNORECASE)
+_INSERT_PATTERN = re.compile(r"[\s;]*insert\b", re.IGNORECASE)
 _LOOKUP_PARALLELISM = 16
 _RESPONSE_TIMEOUT_S = 15.0
 _INSERT_RESPONSE_TIMEOUT_S = 45.0
@@ -88,7 +89,9 @@ class Client:
     def query(self, sql: str, **options: Any) -> Answer:
         """Run one statement. `options` are the fields of POST /v1/query, such as `mode` and `confidence`."""
         request: dict[str, Any] = {"sql": sql} | {name: value for name, value in options.items() if value is not None}
-        is_ddl = _QUERY_PATTERN.match(blank_comments(sql)) is None
+        text = blank_comments(sql)
+        is_ddl, is_insert = _QUERY_PATTERN.match(text) is None, _INSERT_PATTERN.match(text) is not None
+        is_idempotent, request_id = is_insert or not is_ddl, uuid.uuid4().hex
         if self._min_watermark and not is_ddl and "as_of" not in request:
             request["min_watermark"] = max(request.get("min_watermark", ""), self._min_watermark)
         if is_ddl or request.get("mode") == "exact":
@@ -98,12 +101,14 @@ class Client:
         body = self._transport.send_request(
             "POST",
             "/v1/query",
-            msgspec.json.encode(request),
+            (lambda index: msgspec.json.encode(request | {"attempt": (request_id, index)}))
+            if is_insert
+            else msgspec.json.encode(request),
             _QUERY_HEADERS,
             response_timeout_s=request.get("timeout_ms", server_timeout_ms) / 1000 + _RESPONSE_TIMEOUT_S,
-            retry_timeout_s=self._query_retry_s,
-            retried_codes=[ErrorCode.OVERLOADED] if is_ddl else [ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE],
-            is_idempotent=not is_ddl,
+            retry_timeout_s=self._insert_retry_s if is_insert else self._query_retry_s,
+            retried_codes=[ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE] if is_idempotent else [ErrorCode.OVERLOADED],
+            is_idempotent=is_idempotent,
         )
         answer = decode_answer(body)
         with self._lock:

@@ -5,7 +5,7 @@ import random
 import re
 import ssl
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 
 import httpx
@@ -53,7 +53,7 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: bytes | None = None,
+        body: bytes | Callable[[int], bytes] | None = None,
         headers: Mapping[str, str] | None = None,
         *,
         response_timeout_s: float,
@@ -64,6 +64,7 @@ class Transport:
         """Return the body of the first successful response. Every gateway is tried before `retry_timeout_s` applies.
 
         A request that is not idempotent is repeated only if it was not sent, or was refused with a retried code.
+        A callable `body` gets the number of earlier attempts.
         """
         started_s = time.monotonic()
         backoff_s = _INITIAL_BACKOFF_S
@@ -72,9 +73,10 @@ class Transport:
             url_index = self._url_index
             url = self._urls[url_index]
             timeout = httpx.Timeout(response_timeout_s, connect=_CONNECT_TIMEOUT_S)
+            content = body(attempt_count) if callable(body) else body
             try:
                 response = self._get_http_client().request(
-                    method, url + path, content=body, headers=httpx.Headers(headers, "utf-8"), timeout=timeout
+                    method, url + path, content=content, headers=httpx.Headers(headers, "utf-8"), timeout=timeout
                 )
             except httpx.TransportError as cause:
                 error = DraftmarkError(

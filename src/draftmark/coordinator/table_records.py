@@ -10,7 +10,7 @@ from draftmark.schema import TableSchema
 ROUTING_PREFIX = "routing/"
 WIDENINGS_PREFIX = "widenings/"  # The name is a query class; the value is a factor above 1.
 DELETIONS_PREFIX = "deletions/"  # See controller/deletions.py.
-FAILED_INSERTS_PREFIX = "failed_inserts/"  # See gateway/insertion.py.
+INSERT_ATTEMPTS_PREFIX = "insert_attempts/"  # See gateway/insert_attempts.py.
 STREAMS_PREFIX = "streams/"  # See gateway/stream_positions.py.
 SQL_VIEWS_PREFIX = "sql_views/"  # Unlike the others, it has a ViewDefinition by name.
 # A tombstone: the time of the drop in seconds since the Unix epoch, by table id. Nothing is deleted without one.
@@ -36,6 +36,6 @@ async def read_drop_times(coordinator: Coordinator) -> dict[str, int]:
 
 
 async def delete_table_records(coordinator: Coordinator, table_ids: Collection[str]) -> None:
-    prefixes = (ROUTING_PREFIX, WIDENINGS_PREFIX, DELETIONS_PREFIX, STREAMS_PREFIX, FAILED_INSERTS_PREFIX)
+    prefixes = (ROUTING_PREFIX, WIDENINGS_PREFIX, DELETIONS_PREFIX, STREAMS_PREFIX, INSERT_ATTEMPTS_PREFIX)
     keys = [key for prefix in prefixes for key in await coordinator.list_keys(prefix)]
     await delete_keys(coordinator, [key for key in keys if key.split("/")[1] in table_ids])

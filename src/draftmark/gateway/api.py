@@ -1,7 +1,7 @@
 """The interface between client protocols and the gateway."""
 
 import sys
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
@@ -45,6 +45,10 @@ class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     allow_partial: bool = True  # A PostgreSQL session has other defaults for these two.
     allow_wide: bool = True
     idempotency_key: str | None = None  # Of an INSERT.
+    # Of an INSERT without that key: a unique id, and the number of times that the client has sent it before.
+    attempt: (
+        tuple[Annotated[str, msgspec.Meta(max_length=128)], Annotated[int, msgspec.Meta(ge=0, le=1 << 31)]] | None
+    ) = None
 
 
 @dataclass(frozen=True)
@@ -164,8 +168,13 @@ class Gateway(Protocol):
         """Evaluate an INSERT without storing a row."""
         ...
 
-    async def commit_inserts(self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User) -> None:
-        """Store the rows of one transaction, and return once queries see them."""
+    async def commit_inserts(
+        self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User, require_client: Callable[[], None]
+    ) -> None:
+        """Store the rows of one transaction, and return once queries see them.
+
+        `require_client` raises ConnectionError once the client has disconnected.
+        """
         ...
 
     async def insert_rows(

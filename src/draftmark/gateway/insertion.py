@@ -1,8 +1,7 @@
 """INSERT and CREATE TABLE AS. Neither stores a row twice when it fails and is sent again.
 
-An INSERT is evaluated and validated whole, and is then one batch for each table. If storing it fails, its idempotency
-key is recorded in the coordinator, and the next attempt of the same statements takes that key. CREATE TABLE AS fills
-a table that gets its name only once it is complete.
+An INSERT is evaluated and validated whole, and is then one batch for each table, under the caller's idempotency key
+or one from insert_attempts.py. CREATE TABLE AS fills a table that gets its name only once it is complete.
 """
 
 import asyncio
@@ -13,18 +12,18 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from draftmark.coordinator.base import Coordinator, delete_keys
-from draftmark.coordinator.records import decode_record, encode_record, get_table_key
-from draftmark.coordinator.table_records import FAILED_INSERTS_PREFIX, plan_table_drop
+from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.records import encode_record, get_table_key
+from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import PreparedInsert, QueryResult, StreamedResult, User
+from draftmark.gateway.api import PreparedInsert, QueryRequest, QueryResult, StreamedResult, User
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
+from draftmark.gateway.insert_attempts import AttemptRecord, InsertAttempt
 from draftmark.gateway.sql_views import check_name_is_free
 from draftmark.gateway.users import require_privilege
 from draftmark.ingest.decoding.columns import convert_table
@@ -43,17 +42,11 @@ MAX_INSERT_BYTES = 192 << 20
 CREATING_NAME_PREFIX = "creating_"
 
 _BATCH_BYTES = 16 << 20
-_KEY_LIFETIME_S = 86_400  # The shards remember a key at least this long.
 _RETRY_DELAY_S = 0.2
 _CLEANUP_TIMEOUT_S = 10.0
 
 InsertRows = Callable[[TableSchema, pa.Table, str | None, User], Awaitable[InsertResult]]
-
-
-class _FailedInsert(msgspec.Struct, frozen=True):
-    idempotency_key: str
-    start_time_s: float  # Of the first attempt, since the Unix epoch.
-    deletion_counts: dict[str, int]  # By table id, before the first attempt.
+FindUsedKeys = Callable[[TableSchema, list[str]], Awaitable[list[str]]]
 
 
 def _build_conflict_error(cause: str) -> DraftmarkError:
@@ -97,22 +90,27 @@ async def collect_insert(schema: TableSchema, result: QueryResult, sql: str, is_
 
 
 class TableWriter:
-    def __init__(self, coordinator: Coordinator, catalog: Catalog, insert_rows: InsertRows) -> None:
+    def __init__(
+        self, coordinator: Coordinator, catalog: Catalog, insert_rows: InsertRows, find_used_keys: FindUsedKeys
+    ) -> None:
         self._coordinator = coordinator
         self._catalog = catalog
         self._insert_rows = insert_rows
+        self._find_used_keys = find_used_keys
 
     async def store_inserts(
         self,
         inserts: Sequence[PreparedInsert],
-        idempotency_key: str | None,
+        request: QueryRequest,
         user: User,
         deadline: float,
         wait_for_rows: Callable[[int], Awaitable[None]],
+        require_client: Callable[[], None] = lambda: None,
     ) -> int:
         """Return the last tick of the rows, or 0 if there are none.
 
         `wait_for_rows` gets that tick. A cancellation during it is recorded like any other failure.
+        `require_client` raises ConnectionError once the client has disconnected.
         """
         batches: dict[TableSchema, list[pa.Table]] = {}
         for insert in inserts:
@@ -122,39 +120,49 @@ class TableWriter:
             return 0
         if len(batches) > 1:
             await self._check_batches(batches, user, deadline)
-        if idempotency_key is not None:
+        if (idempotency_key := request.idempotency_key) is not None:
             check_idempotency_key(idempotency_key)
             await wait_for_rows(last_tick := await self._store_batches(batches, idempotency_key, user, deadline))
             return last_tick
         digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)]))
-        prefix = f"{FAILED_INSERTS_PREFIX}{next(iter(batches)).table_id}/"
-        statement_prefix = f"{prefix}{digest.hexdigest()[:32]}/"
         deletion_counts = {schema.table_id: schema.deletion_count for schema in batches}
-        attempt = first_attempt = _FailedInsert(uuid.uuid4().hex, time.time(), deletion_counts)
-        failures, has_deletion = await self._coordinator.read_prefix(statement_prefix), False
+        attempt = InsertAttempt(self._coordinator, digest.digest(), deletion_counts, request.attempt)
+
+        async def is_key_used(key: str) -> bool:
+            return bool(await self._find_used_keys(next(iter(batches)), [key]))
+
+        await attempt.begin_attempt(is_key_used, deadline)
+        renewals, has_deletion = asyncio.create_task(attempt.run_renewals()), False
         try:
-            for key, entry in failures.items():  # Only one of several concurrent attempts gets each record.
-                attempt = decode_record(entry.value, _FailedInsert)  # Recorded again if its deletion is interrupted.
-                if await self._coordinator.commit_transaction({key: entry.revision}, {key: None}):
-                    break
-                attempt = first_attempt
-            if attempt is not first_attempt and (has_deletion := await self._has_later_deletion(attempt, deadline)):
-                raise _build_conflict_error("a DELETE has run")
-            last_tick = await self._store_batches(batches, attempt.idempotency_key, user, deadline)
-            await wait_for_rows(last_tick)
+            try:
+                require_client()  # It may have sent the statement to another gateway before the record existed.
+                if attempt.is_resumed and (has_deletion := await self._has_later_deletion(attempt.record, deadline)):
+                    raise _build_conflict_error("a DELETE has run")
+                last_tick = await self._store_batches(batches, attempt.record.idempotency_key, user, deadline)
+                await wait_for_rows(last_tick)
+            finally:
+                renewals.cancel()
+            require_client()
+            await attempt.finish_attempt(deadline)
+            require_client()
             return last_tick
         except BaseException as error:
             if isinstance(error, DraftmarkError) and error.code is ErrorCode.IDEMPOTENCY_CONFLICT:
+                await attempt.finish_attempt(deadline)
                 raise (error if has_deletion else _build_conflict_error("its rows have changed")) from None
-            await asyncio.shield(self._record_failure(prefix, statement_prefix + attempt.idempotency_key, attempt))
+            try:
+                await asyncio.shield(attempt.record_failure())
+            except DraftmarkError as cause:  # Only `finish_attempt` deletes the record, which otherwise expires.
+                if attempt.may_be_finished:
+                    message = "the INSERT has stored its rows, which another attempt may store again, because"
+                    raise DraftmarkError(ErrorCode.INTERNAL, f"{message} {cause.message}") from None
             if isinstance(error, DraftmarkError) and error.retryable:
-                cause = error.message.removesuffix("; retry with the same Idempotency-Key")
-                raise DraftmarkError(
-                    error.code, f"{cause}; send the same INSERT again to store each row once"
-                ) from None
+                message = error.message.removesuffix("; retry with the same Idempotency-Key")
+                advice = "send the same INSERT again to store each row once"
+                raise DraftmarkError(error.code, f"{message}; {advice}") from None
             raise
 
-    async def _has_later_deletion(self, failure: _FailedInsert, deadline: float) -> bool:
+    async def _has_later_deletion(self, failure: AttemptRecord, deadline: float) -> bool:
         """The shards would skip the rows that a DELETE has removed. A TRUNCATE also expires their idempotency key."""
         await self._catalog.refresh(deadline - time.monotonic())
         return any(
@@ -191,17 +199,6 @@ class TableWriter:
                 if not error.retryable or time.monotonic() + _RETRY_DELAY_S > deadline:
                     raise
             await asyncio.sleep(_RETRY_DELAY_S)
-
-    async def _record_failure(self, prefix: str, record_key: str, attempt: _FailedInsert) -> None:
-        try:
-            await self._coordinator.commit_transaction({}, {record_key: encode_record(attempt)})
-        except DraftmarkError as error:
-            message = "the INSERT failed and may have stored some rows, which another attempt would store again"
-            raise DraftmarkError(ErrorCode.INTERNAL, f"{message}, because {error.message}") from None
-        with suppress(DraftmarkError):
-            entries, min_time_s = await self._coordinator.read_prefix(prefix), time.time() - _KEY_LIFETIME_S
-            times_s = {key: decode_record(entry.value, _FailedInsert).start_time_s for key, entry in entries.items()}
-            await delete_keys(self._coordinator, [key for key, time_s in times_s.items() if time_s < min_time_s])
 
     async def create_table(
         self,

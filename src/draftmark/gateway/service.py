@@ -137,7 +137,7 @@ class GatewayService:
         self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, Auditor(context, planner, self.metrics))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
-        self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows)
+        self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows, self.find_used_keys)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
         self._offloader = QueryOffloader(context.gateway_config, load, self._execute_locally, self.metrics.registry)
 
@@ -299,9 +299,11 @@ class GatewayService:
             assert isinstance(statement, Insert)
             return await self._evaluate_insert(statement, request, user, backlog_entry)
 
-    async def commit_inserts(self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User) -> None:
+    async def commit_inserts(
+        self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User, require_client: Callable[[], None]
+    ) -> None:
         deadline = time.monotonic() + get_timeout_s(request, _INSERT_TIMEOUT_S)
-        await self._table_writer.store_inserts(inserts, None, user, deadline, self._wait_for_rows)
+        await self._table_writer.store_inserts(inserts, request, user, deadline, self._wait_for_rows, require_client)
 
     async def _wait_for_rows(self, tick: int) -> None:
         with suppress(DraftmarkError):  # The rows are stored, so the statement must not fail.
@@ -337,9 +339,7 @@ class GatewayService:
         if isinstance(statement, Insert):
             insert = await self._evaluate_insert(statement, request, user, backlog_entry)
             command, deadline = insert.command, time.monotonic() + timeout_s
-            tick = await self._table_writer.store_inserts(
-                [insert], request.idempotency_key, user, deadline, self._wait_for_rows
-            )
+            tick = await self._table_writer.store_inserts([insert], request, user, deadline, self._wait_for_rows)
         else:
             await self._catalog.refresh(timeout_s)
             user = await self._authorize_user(user, "writer", timeout_s)

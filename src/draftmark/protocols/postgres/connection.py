@@ -110,10 +110,13 @@ class Connection:
     def abort(self) -> None:
         self._writer.transport.abort()
 
-    @contextmanager
-    def watch_disconnect(self, on_disconnect: Callable[[], None]) -> Iterator[None]:
+    def require_client(self) -> None:
         if self._reader.is_disconnected:
             raise ConnectionResetError("the client closed the connection")
+
+    @contextmanager
+    def watch_disconnect(self, on_disconnect: Callable[[], None]) -> Iterator[None]:
+        self.require_client()
         self._reader.on_disconnect = on_disconnect
         try:
             yield

@@ -22,7 +22,7 @@ from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.parameter_types import bind_placeholders, complete_oids, find_explicit_oids
 from draftmark.protocols.postgres.results import Result, convert_answer, describe_answer
-from draftmark.protocols.postgres.settings import Settings
+from draftmark.protocols.postgres.settings import IDEMPOTENCY_KEY_SETTING, Settings
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
 from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
@@ -98,7 +98,11 @@ class Executor:
             return await self._gateway.prepare_insert(request, self._backend.user)
 
     async def commit_inserts(self, inserts: Sequence[PreparedInsert]) -> None:
-        await self._gateway.commit_inserts(inserts, self._settings.request, self._backend.user)
+        key = self._settings.values[IDEMPOTENCY_KEY_SETTING]
+        request = msgspec.structs.replace(self._settings.request, idempotency_key=key or None)
+        await self._gateway.commit_inserts(inserts, request, self._backend.user, self._connection.require_client)
+        if key:
+            self._settings.clear_idempotency_key()
 
     async def list_table_ids(self, statement: Statement, literals: Sequence[str]) -> set[str]:
         """Return the ids of the tables whose rows `statement` reads or deletes."""

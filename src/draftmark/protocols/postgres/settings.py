@@ -9,6 +9,7 @@ from typing import NamedTuple
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.request_settings import PREFIX, SETTING_NAMES, normalize_setting, parse_request_fields
+from draftmark.ingest.keys import check_idempotency_key
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.parameters import BOOLEAN_SPELLINGS
 from draftmark.sql.time_zones import normalize_time_zone
@@ -16,6 +17,7 @@ from draftmark.sql.time_zones import normalize_time_zone
 SERVER_VERSION = "15.0"
 MAX_VALUE_LENGTH = 100_000
 READ_ONLY_SETTING = "transaction_read_only"
+IDEMPOTENCY_KEY_SETTING = "draftmark.idempotency_key"
 
 _ALLOW_WIDE_SETTING = "draftmark.allow_wide"
 _DURATION = re.compile(r"(\d{1,9})\s*(ms|s|min|h|d)?")
@@ -67,6 +69,12 @@ def _check_search_path(text: str) -> str:
     return text
 
 
+def _check_key_setting(text: str) -> str:
+    if text:
+        check_idempotency_key(text)
+    return text
+
+
 def _allow_only(*values: str) -> Callable[[str], str]:
     def normalize(text: str) -> str:
         if text.lower() not in values:
@@ -97,6 +105,7 @@ _SETTINGS = {
     setting.name.lower(): setting
     for setting in (
         *(_Setting(name, value, partial(normalize_setting, name)) for name, value in _DRAFTMARK_DEFAULTS.items()),
+        _Setting(IDEMPOTENCY_KEY_SETTING, "", _check_key_setting),
         _Setting("TimeZone", "UTC", _spell_time_zone, is_reported=True),
         _Setting("statement_timeout", "0", _normalize_duration),
         _Setting("application_name", "", is_reported=True),
@@ -188,6 +197,11 @@ class Settings:
         is_local = is_local or setting.name == READ_ONLY_SETTING
         (self._local_values if is_local else self._session_values)[setting.name] = value
         self._apply_values()
+
+    def clear_idempotency_key(self) -> None:
+        """A key serves one commit, so not even RESET restores it."""
+        self._defaults[IDEMPOTENCY_KEY_SETTING] = ""
+        self.set_value(IDEMPOTENCY_KEY_SETTING, None)
 
     def require_public_schema(self, command: str) -> None:
         """Refuse `command` if PostgreSQL would look for its table only in other schemas."""

@@ -40,11 +40,30 @@ export async function callGateway(path, body, signal) {
     body: body && JSON.stringify(body),
     signal,
   }).catch((error) => {
-    throw error instanceof TypeError ? new Error("The gateway cannot be reached. A statement other than a query may still take effect.") : error;
+    throw error instanceof TypeError ? new Error("The gateway cannot be reached. A statement other than a query may still take effect.", { cause: error }) : error;
   });
   if (response.status === 401) sessionStorage.removeItem("token");
   const result = JSON.parse(await readText(response), preserveDigits);
   if (response.ok) return result;
   const advice = result.error.message.includes("timeout_ms") ? " (in the console, that is Timeout)" : "";
   throw new Error(result.error.message + advice);
+}
+
+// The id and attempt number of each statement without a response. Running such an INSERT again stores its rows once.
+const unansweredAttempts = new Map();
+const INSERT_RETRY_COUNT = 3;
+const RETRY_DELAY_MS = 1000;
+
+export async function runStatement(request, signal, retryCount = /^\s*insert\b/i.test(request.sql) ? INSERT_RETRY_COUNT : 0) {
+  const [requestId, index] = unansweredAttempts.get(request.sql) ?? [crypto.getRandomValues(new Uint32Array(4)).join("-"), 0];
+  unansweredAttempts.delete(request.sql);
+  try {
+    return await callGateway("/v1/query", { ...request, attempt: [requestId, index] }, signal);
+  } catch (error) {
+    const isConnectionLost = (error.cause ?? error) instanceof TypeError;
+    if (isConnectionLost || signal?.aborted) unansweredAttempts.set(request.sql, [requestId, index + 1]);
+    if (!isConnectionLost || !retryCount) throw error;
+  }
+  await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+  return runStatement(request, signal, retryCount - 1);
 }

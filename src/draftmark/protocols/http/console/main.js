@@ -2,7 +2,7 @@ import { MAX_ERROR, describeCheck, describeWideAnswer } from "./cells.js";
 import { renderChart } from "./chart.js";
 import { addToHistory, clearEditor, fillEditor, mayHavePassword, openLink, readEditor } from "./editor.js";
 import { createElement, formatValue, getElement, showText } from "./elements.js";
-import { callGateway, endSessions, getToken, hasSignedOut } from "./gateway.js";
+import { callGateway, endSessions, getToken, hasSignedOut, runStatement } from "./gateway.js";
 import { refreshHealth } from "./health.js";
 import { exportRows, renderRows } from "./result_table.js";
 
@@ -69,7 +69,7 @@ async function runQuery(signal) {
   renderAnswer();
   await signIn(signal);
   const startTime = performance.now();
-  const answer = await callGateway("/v1/query", { ...request, include_group_ids: true }, signal);
+  const answer = await runStatement({ ...request, include_group_ids: true }, signal);
   const bounds = new Set(answer.bound_indices);
   const valueIndices = [...answer.columns.keys()].filter((index) => !bounds.has(index) && index !== answer.may_be_empty_index);
   const measureIndices = valueIndices.filter((index) => bounds.has(index + 1));
