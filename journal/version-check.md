@@ -18,8 +18,7 @@ settings show a later version. The commands of a local cluster also see its pid 
 
 `identity.json` has format 2, which is written only after the cluster's upgrade. This closes [the downgrade](bug-downgrade-changes-directory.md).
 
-**For rolling upgrades.** Each node record has its process's format version. A release that can run beside its predecessor would join at the
-cluster's version, and commit the upgrade once no running node has a lower one. Gateways would then need records too.
+From 0.5.0 on, [rolling upgrades](rolling-upgrades.md) replace this.
 
 **Result,** with three nodes and a gateway of eb3d38c, and again of 4c165f7, on etcd:
 

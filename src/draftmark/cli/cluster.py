@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.table import Table
 
 from draftmark.cli.options import DIRECTORY, Command, add_connection_options
-from draftmark.cluster import admin, local, rebuild, shard_recovery
+from draftmark.cluster import admin, local, rebuild, shard_recovery, upgrade
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.directory import ClusterDirectory
@@ -23,6 +23,7 @@ from draftmark.cluster.status import ClusterStatus, collect_local_status, collec
 from draftmark.config import CoordinatorKind, ProcessConfig
 from draftmark.coordinator.context import ProcessContext
 from draftmark.cores import count_usable_cores
+from draftmark.formats import FORMAT_VERSION
 from draftmark.replication import lost_keys
 from draftmark.ticks import parse_watermark
 
@@ -243,6 +244,14 @@ def rebuild_coordinator(
         _run_with_context(config, run_rebuild)
 
 
+@cluster.command("finalize-upgrade")
+@_add_cluster_options
+def finalize_upgrade(config: ProcessConfig, directory: Path | None) -> None:
+    """End a rolling upgrade, once every node and gateway runs this version. It cannot be rolled back afterwards."""
+    is_changed = _run_with_context(config, upgrade.finalize_upgrade)
+    click.echo(f"The cluster {'now' if is_changed else 'already'} has format version {FORMAT_VERSION}.")
+
+
 @cluster.command("settings")
 @_add_cluster_options
 @_settings_option
@@ -307,5 +316,7 @@ def _print_status(status: ClusterStatus) -> None:
         f"{status.moving_shard_count} moving; the controller is {status.controller or 'not elected'}"
     )
     click.echo(f"\n{'Healthy' if status.is_healthy else 'Unhealthy'}: {summary}.")
+    if upgraded_count := sum((node.format_version or 0) > (status.format_version or 0) for node in status.nodes):
+        click.echo(f"{upgraded_count} of {len(status.nodes)} nodes run a later version; see `finalize-upgrade`.")
     for message in dict.fromkeys(problem.message for problem in status.problems):
         click.echo(f"- {message}")

@@ -27,7 +27,8 @@ from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import ClusterSettings
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.node.data_directory import FORMAT_VERSION, DataDirectory
+from draftmark.formats import FORMATS, MIN_FORMAT_VERSION
+from draftmark.node.data_directory import DataDirectory
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import survey_nodes
 
@@ -69,7 +70,7 @@ def start_cluster(
             if is_new
             else cluster.read_layout()
         )
-        _require_one_version(cluster, layout)
+        _require_compatible_version(cluster, layout)
         return _start_missing_processes(cluster, layout, settings, wait_until_ready, is_new)
 
 
@@ -98,7 +99,7 @@ def restart_node(directory: Path | str, node_id: str) -> ClusterFile:
     _require_process(cluster.read_layout().processes, node_id)
     with cluster.lock():
         layout = cluster.read_layout()
-        _require_one_version(cluster, layout)
+        _require_compatible_version(cluster, layout)
         stop_processes(cluster, [node_id])
         with _open_startup(cluster, layout) as startup:
             startup.start_missing([node_id])
@@ -115,7 +116,7 @@ def add_nodes(directory: Path | str, node_count: int = 1) -> list[str]:
         _require_count("the node count", len(layout.nodes) + node_count, MAX_NODE_COUNT)
         if not any(map(cluster.is_running, layout.coordinators)):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the cluster is stopped; start it with `draftmark cluster up`")
-        _require_one_version(cluster, layout)
+        _require_compatible_version(cluster, layout)
         node_ids = _append_nodes(layout, node_count)
         with _open_startup(cluster, layout) as startup:
             startup.start_missing(node_ids)
@@ -158,10 +159,11 @@ def rebuild_local_coordinator(directory: Path | str, rebuild: Callable[[ProcessC
         _start_missing_processes(cluster, layout, {}, wait_until_ready=True, is_new=False)
 
 
-def _require_one_version(cluster: ClusterDirectory, layout: Layout) -> None:
+def _require_compatible_version(cluster: ClusterDirectory, layout: Layout) -> None:
     """A new node would refuse to start too, but only after the old one was stopped, and it cannot see a gateway."""
     identities = (DataDirectory(cluster.get_data_directory(name)).read_identity() for name in layout.nodes)
-    if max((each.format_version for each in identities if each), default=FORMAT_VERSION) < FORMAT_VERSION:
+    min_version = FORMATS[MIN_FORMAT_VERSION].data_directory
+    if max((each.format_version for each in identities if each), default=min_version) < min_version:
         names = layout.processes.keys() - (layout.coordinators.keys() if layout.coordinator == "etcd" else set())
         if any(map(cluster.is_running, names)):
             message = (

@@ -36,6 +36,7 @@ from draftmark.coordinator.inventory import (
 from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, ShardRecord, decode_record, encode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX, STREAMS_PREFIX, get_retired_key
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import FORMAT_VERSION
 from draftmark.replication.earlier_overrides import plan_earlier_overrides
 from draftmark.replication.quorum import has_write_quorum
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
@@ -328,7 +329,7 @@ class _InventoryCollector:
         if len(examples := {each.cluster_id: node_id for node_id, each in self.inventories.items()}) > 1:
             message = f"the nodes {' and '.join(examples.values())} belong to different clusters"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
-        if node_ids := [key for key, each in self.inventories.items() if each.format_version != records.FORMAT_VERSION]:
+        if node_ids := [key for key, each in self.inventories.items() if each.format_version != FORMAT_VERSION]:
             message = f"{format_node_ids(node_ids)} run another version of Draftmark than this command"
             raise DraftmarkError(ErrorCode.UNSUPPORTED, f"{message}; use one version for the command and all nodes")
         self._holders += [

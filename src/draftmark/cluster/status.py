@@ -47,6 +47,7 @@ class NodeStatus(msgspec.Struct):
     replica_count: int | None = None
     primary_count: int | None = None
     is_draining: bool = False
+    format_version: int | None = None  # The latest that its last process knows.
 
 
 class ClusterStatus(msgspec.Struct):
@@ -55,6 +56,7 @@ class ClusterStatus(msgspec.Struct):
     is_healthy: bool = False
     coordinator_error: str | None = None
     controller: str | None = None
+    format_version: int | None = None  # The one that all processes write.
     shard_count: int | None = None
     under_replicated_shard_count: int | None = None
     under_replicated_shards: list[int] = []
@@ -105,6 +107,7 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
         is_healthy=bool(topology.shards) and not has_failures,
         problems=problems,
         controller=controller,
+        format_version=topology.settings.format_version,
         shard_count=len(topology.shards),
         under_replicated_shard_count=len(under_replicated),
         under_replicated_shards=under_replicated,
@@ -118,6 +121,7 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
                 replica_count=replica_counts[node_id],
                 primary_count=primary_counts[node_id],
                 is_draining=node.is_draining,
+                format_version=node.format_version,
             )
             for node_id, state in states.items()
             if (node := topology.nodes.get(node_id))

@@ -62,6 +62,7 @@ class Cadence:
 class _GatewayReport:
     received_at_s: float
     ready_digests: frozenset[str]
+    format_version: int
 
 
 class GatewayTracker:
@@ -72,11 +73,23 @@ class GatewayTracker:
         self._busy_at_s = -math.inf
 
     def record_report(
-        self, gateway_id: str, ready_digests: frozenset[str], now_s: float, is_busy: bool = False
+        self,
+        gateway_id: str,
+        ready_digests: frozenset[str],
+        now_s: float,
+        is_busy: bool = False,
+        format_version: int = 0,
     ) -> None:
-        self._reports[gateway_id] = _GatewayReport(now_s, ready_digests)
+        self._reports[gateway_id] = _GatewayReport(now_s, ready_digests, format_version)
         if is_busy:
             self._busy_at_s = now_s
+
+    def list_earlier_gateways(self, format_version: int, min_time_s: float) -> list[str]:
+        return sorted(
+            gateway_id
+            for gateway_id, report in self._reports.items()
+            if report.format_version < format_version and report.received_at_s >= min_time_s
+        )
 
     def has_busy_gateway(self, now_s: float) -> bool:
         return now_s - self._busy_at_s < _GATEWAY_TIMEOUT_S

@@ -10,6 +10,7 @@ from enum import StrEnum
 import msgspec
 
 from draftmark.controller.view import RowRange
+from draftmark.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
@@ -177,6 +178,7 @@ class GatewayReport(msgspec.Struct, frozen=True):
     written_tick: int  # Rows with this tick have been acknowledged.
     optimize_ticks: dict[str, int]  # OPTIMIZE TABLE statements in progress, by table id.
     is_busy: bool = False  # With queries.
+    format_version: int = FORMAT_VERSION  # The latest that it knows.
 
 
 class ControllerReport(msgspec.Struct, frozen=True):
@@ -195,3 +197,5 @@ WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")
 # A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.
 POLL_CONTROLLER = Method("poll_controller", GatewayReport, ControllerReport)
 POLL_INTERVAL_S = 1.0
+# Takes a format version. Returns the ids of the gateways that report an earlier one within the next few seconds.
+LIST_EARLIER_GATEWAYS = Method("list_earlier_gateways", int, list[str])

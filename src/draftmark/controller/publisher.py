@@ -15,7 +15,13 @@ from draftmark.controller.deltas import DeltaCollector
 from draftmark.controller.election import Resignation, Term
 from draftmark.controller.file_audit import FileAuditor
 from draftmark.controller.liveness import LivenessMonitor
-from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
+from draftmark.controller.model_messages import (
+    LIST_EARLIER_GATEWAYS,
+    POLL_CONTROLLER,
+    POLL_INTERVAL_S,
+    ControllerReport,
+    GatewayReport,
+)
 from draftmark.controller.recovery import OFFER_MANIFEST, TableRecords, recount_rows
 from draftmark.controller.retention import RowReclaimer
 from draftmark.controller.table_updater import TableUpdater
@@ -92,6 +98,7 @@ class Publisher:
     async def run(self) -> None:
         """Publish views until cancelled."""
         self._context.rpc_server.register(POLL_CONTROLLER, self._answer_gateway)
+        self._context.rpc_server.register(LIST_EARLIER_GATEWAYS, self._list_earlier_gateways)
         self._context.rpc_server.register(OFFER_MANIFEST, self._accept_manifest)
         clock_sampling = asyncio.create_task(self._clock.run_samples())
         try:
@@ -114,6 +121,7 @@ class Publisher:
         finally:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
             self._context.rpc_server.unregister(OFFER_MANIFEST)
+            self._context.rpc_server.unregister(LIST_EARLIER_GATEWAYS)
             self._shard_client.close()
             await cancel_tasks([clock_sampling])
             await self._updater.close()
@@ -413,8 +421,15 @@ class Publisher:
         self._cadence.expedite_tick()
         self._demand_changed.notify()
 
+    async def _list_earlier_gateways(self, format_version: int) -> list[str]:
+        start_s = time.monotonic()
+        await asyncio.sleep(3 * POLL_INTERVAL_S)
+        return self._gateways.list_earlier_gateways(format_version, start_s)
+
     async def _answer_gateway(self, report: GatewayReport) -> ControllerReport:
-        self._gateways.record_report(report.gateway_id, report.ready_digests, time.monotonic(), report.is_busy)
+        self._gateways.record_report(
+            report.gateway_id, report.ready_digests, time.monotonic(), report.is_busy, report.format_version
+        )
         self._cadence.record_demand(report.awaited_tick, report.written_tick)
         self._demand_changed.notify()
         errors = {

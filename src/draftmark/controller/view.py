@@ -13,13 +13,13 @@ import msgspec
 
 from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import LATEST_FORMATS, get_active_formats
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import Buffer, FileReference
 
 VIEW_KEY = records.VIEW_KEY
 # The ViewRecord that the controller continues from while a rebuilt coordinator has no published view.
 RECOVERY_VIEW_KEY = "recovery_view"
-FORMAT_VERSION = 3
 MODEL_FORMAT_VERSION = 6  # Of model files and plan files.
 GRACE_PERIOD_S = 60.0  # Rows stay on disk for at least this long after the last view that covers them.
 
@@ -366,13 +366,13 @@ ViewT = TypeVar("ViewT", Manifest, ViewRecord)
 
 
 def encode_view(value: Manifest | ViewRecord) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+    return bytes([get_active_formats().view]) + msgspec.msgpack.encode(value)
 
 
 def decode_view(content: Buffer, value_type: type[ViewT]) -> ViewT:
-    if not 1 <= content[0] <= FORMAT_VERSION:
+    if not 1 <= content[0] <= (max_version := LATEST_FORMATS.view):
         raise DraftmarkError(
-            ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {FORMAT_VERSION}"
+            ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {max_version}"
         )
     if value_type is Manifest and content[0] < 3:
         return msgspec.convert(_remove_model_files(msgspec.msgpack.decode(content[1:])), value_type)

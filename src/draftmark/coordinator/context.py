@@ -16,8 +16,9 @@ from draftmark.coordinator.copies import CopiedCoordinator, CopyClient
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.records import (
-    FORMAT_VERSION,
+    LAST_REGISTRATION_KEY,
     NO_REGISTRATION,
+    SETTINGS_KEY,
     NodeRecord,
     Registration,
     encode_record,
@@ -27,6 +28,7 @@ from draftmark.coordinator.relay import watch_relay
 from draftmark.coordinator.silent_nodes import LIST_AWAITED_NODES, REPORT_SILENT_NODES, SilentNodes
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
 
 logger = logging.getLogger(__name__)
@@ -153,14 +155,16 @@ async def write_node_record(
             shard_activations=existing.shard_activations if existing else (),
             format_version=FORMAT_VERSION,
         )
+        topology.check_refusal()
+        expected = {name: topology.get_revision(name) for name in (key, SETTINGS_KEY)}
         try:
-            if await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)}):
+            if await topology.commit_transaction(expected, {key: encode_record(record), LAST_REGISTRATION_KEY: b"1"}):
                 context.registration = registration
         except DraftmarkError as error:
             if not error.retryable:
                 raise
-            stored = existing and (existing.registration, existing.address, existing.zone)
-            is_inherited = stored == (inherited, context.address, config.zone)
+            stored = existing and (existing.registration, existing.address, existing.zone, existing.format_version)
+            is_inherited = stored == (inherited, context.address, config.zone, FORMAT_VERSION)
             if inherited and is_inherited and "database space exceeded" in error.message:
                 logger.warning("%s keeps its last registration: %s", config.node_id, error)
                 context.registration = inherited

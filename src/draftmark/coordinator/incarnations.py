@@ -2,6 +2,7 @@
 
 Revisions start again in each incarnation, so nothing that a process has cached is valid in the next. It restarts.
 An incarnation has the form CLUSTER_ID/REBUILD_COUNT/FORMAT_VERSION. Format version 1 omits the last one or two fields.
+A rolling upgrade keeps the incarnation, and raises only the version in the settings.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from draftmark.coordinator import records
 from draftmark.coordinator.base import ABSENT_ENTRY, INCARNATION_KEY, REBUILD_INSTRUCTION, Coordinator, Entry, Fence
 from draftmark.coordinator.context import connect_coordinator
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import FORMAT_VERSION, MIN_FORMAT_VERSION
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -45,24 +47,30 @@ def parse_format_version(incarnation: bytes) -> int:
 
 
 def needs_upgrade(incarnation: bytes) -> bool:
-    return parse_format_version(incarnation) < records.FORMAT_VERSION
+    """Return whether the cluster's version cannot run beside this one."""
+    return parse_format_version(incarnation) < MIN_FORMAT_VERSION
 
 
-def plan_upgrade(incarnation: bytes, settings: bytes | None) -> dict[str, bytes]:
+def plan_version_change(settings: records.ClusterSettings, version: int) -> dict[str, bytes]:
     """Return the writes that keep processes of earlier format versions from starting, and running ones from serving.
 
     They would drop the fields that they do not know from each record that they rewrite.
     """
-    version = records.FORMAT_VERSION
+    fence = records.VersionFence(f"upgrade this gateway to format version {version}", version)
     return {
-        INCARNATION_KEY: b"%b/%d" % (format_incarnation(*parse_incarnation(incarnation)), version),
-        records.SETTINGS_KEY: records.encode_record(
-            replace(records.decode_settings(settings or b"{}"), format_version=version)
-        ),
-        records.VERSION_FENCE_KEY: records.encode_record({"role": f"upgrade this gateway to format version {version}"}),
+        records.SETTINGS_KEY: records.encode_record(replace(settings, format_version=version)),
+        records.VERSION_FENCE_KEY: records.encode_record(fence),
         records.VERSION_2_REFUSAL_KEY: b"the cluster has format version %d; upgrade this process" % version,
         records.CATALOG_VERSION_KEY: uuid.uuid4().bytes,
     }
+
+
+def plan_upgrade(incarnation: bytes, encoded_settings: bytes | None) -> dict[str, bytes]:
+    """Return the writes for a cluster in which no process serves. They do not finalize a rolling upgrade."""
+    settings = records.decode_settings(encoded_settings or b"{}")
+    version = settings.format_version if settings.format_version >= MIN_FORMAT_VERSION else FORMAT_VERSION
+    incarnation = b"%b/%d" % (format_incarnation(*parse_incarnation(incarnation)), version)
+    return {INCARNATION_KEY: incarnation, **plan_version_change(settings, version)}
 
 
 async def commit_upgrade(coordinator: Coordinator, incarnation: Entry, heartbeat_revision: int | None = None) -> None:

@@ -8,6 +8,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import FORMAT_VERSION
 
 RecordT = TypeVar("RecordT")
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
@@ -16,7 +17,6 @@ Duration = Annotated[float, msgspec.Meta(ge=0.1, le=1e9)]
 Registration = tuple[int, int]
 NO_REGISTRATION: Registration = (0, 0)
 
-FORMAT_VERSION = 3  # 1 is that of releases up to 0.3.0, and 2 that of 0.4.0; see versions.py.
 TOPOLOGY_PREFIX = "topology/"
 NODES_PREFIX = TOPOLOGY_PREFIX + "nodes/"
 SHARDS_PREFIX = TOPOLOGY_PREFIX + "shards/"
@@ -31,9 +31,10 @@ VERSION_2_REFUSAL_KEY = TOPOLOGY_PREFIX + "refusal"
 LAST_DRAIN_KEY = TOPOLOGY_PREFIX + "last_drain"  # Every drain rewrites it, so that concurrent ones conflict.
 LOST_TICKS_KEY = TOPOLOGY_PREFIX + "lost_ticks"  # See replication/override.py.
 USERS_PREFIX = "users/"  # UserRecord, by user name.
-# Not a user: a gateway of format version 1 cannot decode its value, so it gets no lease on the catalog.
+# Not a user, but a VersionFence: a gateway of an earlier format version gets no lease on the catalog.
 VERSION_FENCE_KEY = USERS_PREFIX + ":format_version"
 CATALOG_VERSION_KEY = "catalog_version"  # See gateway/catalog.py.
+LAST_REGISTRATION_KEY = "last_registration"  # Every node's start rewrites it, which conflicts with finalize-upgrade.
 HEARTBEAT_KEY = "controller_heartbeat"  # The node id of the controller; see controller/election.py.
 TICK_KEY = "tick"  # The last issued tick, an int; absent before the first.
 VIEW_KEY = "view"  # See controller/view.py.
@@ -100,6 +101,11 @@ class EpochRecord(msgspec.Struct, frozen=True):
 class ControllerRecord(msgspec.Struct, frozen=True):
     node_id: str
     address: str
+
+
+class VersionFence(msgspec.Struct, frozen=True):
+    role: str  # Invalid in a user's record, which stops a gateway of format version 1.
+    format_version: int = 0
 
 
 def require_known_version(format_version: int) -> None:

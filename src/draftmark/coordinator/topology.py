@@ -12,6 +12,7 @@ from draftmark.coordinator import records
 from draftmark.coordinator.base import Coordinator, Entry, Snapshot
 from draftmark.coordinator.records import ClusterSettings, ControllerRecord, EpochRecord, NodeRecord, ShardRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import FORMAT_VERSION, activate_formats
 from draftmark.schema import TableSchema
 from draftmark.tasks import restart_on_failure, wait_for_result
 
@@ -205,7 +206,8 @@ class Topology:
             self.controller = records.decode_record(entry.value, ControllerRecord) if entry else None
         elif key == records.SETTINGS_KEY:
             self.settings = records.decode_settings(entry.value) if entry else ClusterSettings()
-            if self.settings.format_version > records.FORMAT_VERSION:
+            activate_formats(self.settings.format_version)
+            if self.settings.format_version > FORMAT_VERSION:
                 self._is_refused.set()
         elif key == records.REFUSAL_KEY:
             self._is_refused.set()

@@ -1,9 +1,4 @@
-"""Finds running nodes of an earlier format version, which the upgrade of the cluster would stop.
-
-The cluster's version is the last field of its incarnation, and `NodeRecord.format_version` is that of a node's last
-process. A release that can run beside an earlier one would join at the cluster's version, and call `commit_upgrade`
-once `require_stopped_cluster` passes. This one waits for that at its start. See journal/version-check.md.
-"""
+"""Finds running nodes of a format version that cannot run beside this one. See journal/version-check.md."""
 
 import asyncio
 import heapq
@@ -16,6 +11,7 @@ from draftmark.coordinator.context import PING_NODE
 from draftmark.coordinator.incarnations import parse_format_version
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, RpcClient
 from draftmark.rpc.frames import VERSION_MISMATCH
 from draftmark.rpc.method import parse_address
@@ -33,7 +29,7 @@ async def require_stopped_cluster(config: ProcessConfig, coordinator: Coordinato
     heartbeat = await coordinator.read_entry(records.HEARTBEAT_KEY) or ABSENT_ENTRY
     entries = await coordinator.read_prefix(records.NODES_PREFIX)
     nodes = [records.decode_record(entry.value, NodeRecord) for entry in entries.values()]
-    nodes = [node for node in nodes if node.format_version < records.FORMAT_VERSION]
+    nodes = [node for node in nodes if node.format_version < FORMAT_VERSION]
     nodes = random.sample(nodes, min(len(nodes), _MAX_PROBE_COUNT))
     client = RpcClient(config.secret, config.tls)
     try:
@@ -56,7 +52,7 @@ async def require_stopped_cluster(config: ProcessConfig, coordinator: Coordinato
             ErrorCode.UNSUPPORTED,
             f"nodes of an earlier version of Draftmark are running, such as "
             f"{', '.join(heapq.nsmallest(_MAX_LISTED_NODE_COUNT, set(node_ids)))} (format version "
-            f"{parse_format_version(incarnation.value)}, expected {records.FORMAT_VERSION}). Nothing was changed: stop "
+            f"{parse_format_version(incarnation.value)}, expected {FORMAT_VERSION}). Nothing was changed: stop "
             "every node and gateway and start this version then, or start this process with the earlier version",
         )
     return (latest or ABSENT_ENTRY).revision

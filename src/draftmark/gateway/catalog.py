@@ -232,6 +232,8 @@ class Catalog:
         )
         if revision <= self._revision:
             return
+        if fence := user_entries.get(records.VERSION_FENCE_KEY):
+            records.require_known_version(decode_record(fence.value, records.VersionFence).format_version)
         tables = [decode_record(entry.value, TableSchema) for entry in table_entries.values()]
         users = [user for name, user in self.users.items() if USERS_PREFIX + name in user_entries]
         previous = self._snapshots[USERS_PREFIX]

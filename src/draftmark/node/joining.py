@@ -25,7 +25,6 @@ from draftmark.coordinator.inventory import (
     ShardRecords,
 )
 from draftmark.coordinator.records import (
-    FORMAT_VERSION,
     NODES_PREFIX,
     TICK_KEY,
     NodeRecord,
@@ -34,6 +33,7 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.versions import require_stopped_cluster
 from draftmark.errors import DraftmarkError
+from draftmark.formats import FORMAT_VERSION
 from draftmark.node.coordinator_copy import (
     NODE_RECORDS_NAME,
     VIEW_RECORD_NAME,

@@ -6,11 +6,11 @@ import msgspec
 import zstandard
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import LATEST_FORMATS, get_active_formats
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Predicate
 
 # Earlier formats are subsets. 3 lacks some trailing fields; 2 also tags from 10; 1 also bit-packing and compression.
-ENTRY_FORMAT_VERSION = 4
 BATCH_ID_BYTES = 12
 BATCH_KEY_BYTES = 16
 DIGEST_BYTES = 16
@@ -236,12 +236,13 @@ _THREAD_STATE = _ThreadState()
 
 
 def encode_entry(commands: list[Command]) -> bytes:
-    return bytes([ENTRY_FORMAT_VERSION]) + msgspec.msgpack.encode(commands)
+    return bytes([get_active_formats().log_entry]) + msgspec.msgpack.encode(commands)
 
 
 def decode_entry(payload: bytes | memoryview) -> list[Command]:
-    if not payload or not 1 <= payload[0] <= ENTRY_FORMAT_VERSION:
-        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry has no format version up to {ENTRY_FORMAT_VERSION}")
+    if not payload or not 1 <= payload[0] <= LATEST_FORMATS.log_entry:
+        message = f"log entry has no format version up to {LATEST_FORMATS.log_entry}"
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, message)
     try:
         commands = _ENTRY_DECODER.decode(memoryview(payload)[1:])
         for command in commands:

@@ -10,6 +10,7 @@ import msgspec
 import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.formats import LATEST_FORMATS, get_active_formats
 from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import ArchiveInfo
 from draftmark.storage.data_files import write_durably
@@ -19,7 +20,6 @@ from draftmark.storage.shard_state import ShardState
 
 MANIFEST_NAME = "MANIFEST"
 TEMPORARY_MANIFEST_NAME = "MANIFEST.tmp"
-FORMAT_VERSION = 4  # Earlier formats are subsets: 3 and 2 have fewer fields of batches, and 1 only Parquet segments.
 _MAGIC = b"DMSTORE\0"
 _HEADER = struct.Struct("<8sQQ")
 
@@ -39,11 +39,12 @@ class Manifest(msgspec.Struct, frozen=True):
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
-    body = msgspec.msgpack.encode(manifest)
-    return _HEADER.pack(_MAGIC, FORMAT_VERSION, xxhash.xxh3_64_intdigest(body, FORMAT_VERSION)) + body
+    body, version = msgspec.msgpack.encode(manifest), get_active_formats().shard_manifest
+    return _HEADER.pack(_MAGIC, version, xxhash.xxh3_64_intdigest(body, version)) + body
 
 
 def read_manifest(path: Path, shard_id: int) -> Manifest:
+    """Earlier formats are subsets: 3 and 2 have fewer fields of batches, and 1 has only Parquet segments."""
     data = path.read_bytes() if path.exists() else b""
     if len(data) < _HEADER.size:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"manifest {path} is missing or truncated")
@@ -52,9 +53,9 @@ def read_manifest(path: Path, shard_id: int) -> Manifest:
     # The version seeds the checksum, which distinguishes a damaged version field from a newer format.
     if magic != _MAGIC or checksum != xxhash.xxh3_64_intdigest(body, version):
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"manifest {path} has a checksum mismatch")
-    if version > FORMAT_VERSION:
+    if version > (max_version := LATEST_FORMATS.shard_manifest):
         raise DraftmarkError(
-            ErrorCode.UNSUPPORTED, f"manifest {path} has format version {version}, expected at most {FORMAT_VERSION}"
+            ErrorCode.UNSUPPORTED, f"manifest {path} has format version {version}, expected at most {max_version}"
         )
     manifest = msgspec.msgpack.decode(body, type=Manifest)
     if manifest.shard_id != shard_id:
