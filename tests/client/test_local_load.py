@@ -82,8 +82,9 @@ def test_local_load_needs_the_gateway_and_a_shard_on_its_server():
     assert {directory.select_local_shard(MAX_TURN_BYTES) for _ in range(4)} == {1}
     with pytest.raises(DraftmarkError, match="--host-id, d,"):
         ShardDirectory(topology, "d", set).require_local_shard()
+    transport = SimpleNamespace(get_extra_info=lambda *_: ("192.0.2.2", 8080))
     with pytest.raises(DraftmarkError, match="on its own server"):
-        _require_local_peer(SimpleNamespace(remote="192.0.2.1", get_extra_info=lambda *_: ("192.0.2.2", 8080)))
+        _require_local_peer(SimpleNamespace(channel=SimpleNamespace(peer_host="192.0.2.1", transport=transport)))
 
 
 def test_local_load_waits_while_live_ingest_is_still_admitted():

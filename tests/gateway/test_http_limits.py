@@ -285,7 +285,8 @@ def test_upload_during_an_orderly_stop_is_not_taken_for_oversized_headers(cluste
             reader, writer = await asyncio.open_connection("127.0.0.1", await http_server.start("127.0.0.1", 0, None))
             writer.write(data[:1000])
             await is_reading.wait()
-            http_server._runner.server.pre_shutdown()  # The first step of `close`.
+            for connection in http_server._connections:  # The first step of `close`.
+                connection.close_after_response()
             writer.write(data[1000:])
             await http_server.close()
             assert b" 413 " not in await reader.read()

@@ -72,7 +72,7 @@ class QueryResult:
     schema_id: str | None = None  # Changes when a table of the query, or its set of columns, does.
     time_bucket_us: int | None = None
     # Buffers by content type. It is None unless the result is cached and has been requested again.
-    encoded_bodies: dict[str, list[Any]] | None = field(default=None, compare=False)
+    encoded_bodies: dict[bytes, list[Any]] | None = field(default=None, compare=False)
 
     @cached_property
     def table_bytes(self) -> int:

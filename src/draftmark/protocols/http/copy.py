@@ -37,6 +37,8 @@ def create_copy_encoder(copy: Copy, result: QueryResult, time_zone: str) -> Copy
     )
 
 
-def create_copy_headers(copy: Copy, result: QueryResult) -> dict[str, str]:
-    content_type = f"text/{'csv' if copy.format == 'csv' else 'plain'}; charset=utf-8"
-    return {"Content-Type": content_type, "Draftmark-Watermark": result.watermark, "Draftmark-Status": result.status}
+def create_copy_headers(copy: Copy, result: QueryResult) -> bytes:
+    return (
+        f"Content-Type: text/{'csv' if copy.format == 'csv' else 'plain'}; charset=utf-8\r\n"
+        f"Draftmark-Watermark: {result.watermark}\r\nDraftmark-Status: {result.status}\r\n"
+    ).encode()

@@ -6,13 +6,12 @@ from collections.abc import Awaitable, Callable
 from typing import Annotated, TypeVar
 
 import msgspec
-from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Counter, generate_latest
 
 from draftmark.access import Privilege
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation, create_request_limit
-from draftmark.gateway.api import Gateway, QueryRequest, User
+from draftmark.gateway.api import Gateway, QueryRequest
 from draftmark.gateway.request_settings import parse_request_fields
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
@@ -22,6 +21,7 @@ from draftmark.ingest.keys import MAX_LOOKUP_KEY_COUNT, check_idempotency_key
 from draftmark.ingest.streams import PositionChange
 from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.copy import create_copy_encoder, create_copy_headers, find_copy
+from draftmark.protocols.http.messages import Request, Response, create_json_response
 from draftmark.protocols.http.result_sender import ResultSender
 from draftmark.request_priority import PriorityRequest
 from draftmark.schema import TableSchema
@@ -29,7 +29,6 @@ from draftmark.schema import TableSchema
 MAX_QUERY_BODY_BYTES = 2 << 20
 MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
 BODY_TIMEOUT_S = 120
-USER_KEY = web.RequestKey("user", User)
 
 _DROPPED_COLUMN_CODES = (ErrorCode.UNKNOWN_COLUMN, ErrorCode.INVALID_ROW, ErrorCode.IDEMPOTENCY_CONFLICT)
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
@@ -57,50 +56,59 @@ class Handlers:
         self._decoder.close()
         self._result_sender.close()
 
-    async def execute_query(self, request: web.Request) -> web.StreamResponse:
-        with self._query_bytes.reserve(0, request[USER_KEY].name) as reservation, PriorityRequest():
-            query = await _read_query(request, reservation)
-            if (idempotency_key := request.headers.get("Idempotency-Key")) is not None:
-                query = msgspec.structs.replace(query, idempotency_key=idempotency_key)
-            if copy := find_copy(query.sql):
-                query = msgspec.structs.replace(query, sql=copy.query.bind_parameters([]))
-            result = await self._gateway.execute_statement(query, request[USER_KEY])
-        if copy:
-            encoder, headers = create_copy_encoder(copy, result, query.time_zone), create_copy_headers(copy, result)
-            return await self._result_sender.stream_result(request, result, request[USER_KEY].name, encoder, headers)
-        return await self._result_sender.send_result(request, result, request[USER_KEY].name)
+    async def execute_query(self, request: Request) -> Response | None:
+        chunks = request.chunks
+        reservation = None
+        try:
+            if not request.is_complete or request.error or sum(map(len, chunks)) > MAX_UNCOUNTED_REQUEST_BYTES:
+                reservation = self._query_bytes.reserve(0, request.user.name)
+                chunks = await _read_query_body(request, reservation)
+            with PriorityRequest():
+                query = _decode_query(request, chunks)
+                if copy := find_copy(query.sql):
+                    query = msgspec.structs.replace(query, sql=copy.query.bind_parameters([]))
+                result = await self._gateway.execute_statement(query, request.user)
+        finally:
+            chunks.clear()
+            if reservation:
+                reservation.release()
+        if not copy:
+            return await self._result_sender.send_result(request, result)
+        encoder, headers = create_copy_encoder(copy, result, query.time_zone), create_copy_headers(copy, result)
+        await self._result_sender.stream_result(request, result, encoder, headers)
+        return None
 
-    async def insert_rows(self, request: web.Request) -> web.Response:
+    async def insert_rows(self, request: Request) -> Response:
         try:
             return await self._store_batch(request)
         except DraftmarkError as error:
             self._rejections.labels(error.code).inc()
             raise
 
-    async def _store_batch(self, request: web.Request) -> web.Response:
-        idempotency_key = request.headers.get("Idempotency-Key")
+    async def _store_batch(self, request: Request) -> Response:
+        idempotency_key = request.get_header(b"idempotency-key")
         if idempotency_key is not None:
             check_idempotency_key(idempotency_key)
-        _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
+        _check_body_size(request.get_content_length(), MAX_BODY_BYTES)
         schema = await self._get_schema(request, "INSERT")
         requested_schema = _parse_requested_schema(request, schema)
-        if is_local := request.query.get("local") == "true":
+        if is_local := request.get_query_parameter("local") == "true":
             _require_local_peer(request)
-        size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
-        async with self._upload_queue.admit_upload(size_bytes, request[USER_KEY].name) as grow_charge:
-            with self._ingest_bytes.reserve(size_bytes, request[USER_KEY].name) as reservation:
+        size_bytes = max(request.get_content_length(), _MIN_BATCH_CHARGE_BYTES)
+        async with self._upload_queue.admit_upload(size_bytes, request.user.name) as grow_charge:
+            with self._ingest_bytes.reserve(size_bytes, request.user.name) as reservation:
 
                 def record_size(new_size_bytes: int) -> None:
                     grow_charge(new_size_bytes)
                     reservation.grow_to(new_size_bytes)
 
                 chunks = await _read_body(request, MAX_BODY_BYTES, record_size)
-                content_type = request.headers.get("Content-Type", "")
-                content_encoding = request.headers.get("Content-Encoding")
+                content_type = request.get_header(b"content-type") or ""
+                content_encoding = request.get_header(b"content-encoding")
                 omissions: set[str] = set()
 
                 async def decode_and_insert(table: TableSchema, is_retry_only: bool) -> InsertResult:
-                    user = request[USER_KEY]
+                    user = request.user
                     rows = await self._decoder.decode_body(
                         table.to_public(), chunks, content_type, content_encoding, omissions, user.name
                     )
@@ -134,54 +142,54 @@ class Handlers:
                 "dropped ones included, that the table had at its first attempt",
             )
 
-    async def list_tables(self, request: web.Request) -> web.Response:
-        return create_json_response({"tables": await self._gateway.list_tables(request[USER_KEY])})
+    async def list_tables(self, request: Request) -> Response:
+        return create_json_response({"tables": await self._gateway.list_tables(request.user)})
 
-    async def get_table(self, request: web.Request) -> web.Response:
-        if request.query.get("include_dropped") == "true":
+    async def get_table(self, request: Request) -> Response:
+        if request.get_query_parameter("include_dropped") == "true":
             return create_json_response(await self._get_schema(request, "INSERT"))
         return create_json_response((await self._get_schema(request, None)).to_public())
 
-    async def exchange_position(self, request: web.Request) -> web.Response:
+    async def exchange_position(self, request: Request) -> Response:
         chunks = await _read_body(request, MAX_UNCOUNTED_REQUEST_BYTES)
         schema = await self._get_schema(request, "INSERT")  # The user's rights may have changed during the upload.
         change = _decode_body(_change_decoder, chunks)
-        return create_json_response(await self._gateway.exchange_position(schema, request.match_info["name"], change))
+        return create_json_response(await self._gateway.exchange_position(schema, request.path_parameters[1], change))
 
-    async def find_used_keys(self, request: web.Request) -> web.Response:
+    async def find_used_keys(self, request: Request) -> Response:
         chunks = await _read_body(request, MAX_UNCOUNTED_REQUEST_BYTES)
         schema = await self._get_schema(request, "INSERT")
-        with self._ingest_bytes.reserve(_MIN_BATCH_CHARGE_BYTES, request[USER_KEY].name):
+        with self._ingest_bytes.reserve(_MIN_BATCH_CHARGE_BYTES, request.user.name):
             return create_json_response(await self._gateway.find_used_keys(schema, _decode_body(_keys_decoder, chunks)))
 
-    async def describe_keys(self, request: web.Request) -> web.Response:
+    async def describe_keys(self, request: Request) -> Response:
         schema = await self._get_schema(request, "INSERT")
         return create_json_response({"has_unrecorded_files": await self._gateway.has_unrecorded_files(schema)})
 
-    async def _get_schema(self, request: web.Request, privilege: Privilege | None) -> TableSchema:
-        schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY], privilege)
-        if request.query.get("table_id", schema.table_id) != schema.table_id:
+    async def _get_schema(self, request: Request, privilege: Privilege | None) -> TableSchema:
+        schema = await self._gateway.get_table(request.path_parameters[0], request.user, privilege)
+        if request.get_query_parameter("table_id") not in (None, schema.table_id):
             message = f'table "{schema.name}" was dropped and created again: its id differs from table_id'
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
         return schema
 
-    async def check_local_load(self, request: web.Request) -> web.Response:
-        require_role(request[USER_KEY], "reader")
+    async def check_local_load(self, request: Request) -> Response:
+        require_role(request.user, "reader")
         _require_local_peer(request)
         self._gateway.require_local_shard()
         return create_json_response({})
 
-    async def get_status(self, request: web.Request) -> web.Response:
-        require_role(request[USER_KEY], "reader")
+    async def get_status(self, request: Request) -> Response:
+        require_role(request.user, "reader")
         return create_json_response(await self._gateway.get_status())
 
-    async def get_metrics(self, request: web.Request) -> web.Response:
-        require_role(request[USER_KEY], "reader")
+    async def get_metrics(self, request: Request) -> Response:
+        require_role(request.user, "reader")
         await self._gateway.update_metrics()
-        return web.Response(body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
+        return Response(generate_latest(self._registry), f"Content-Type: {CONTENT_TYPE_PLAIN_0_0_4}\r\n".encode())
 
-    async def get_readiness(self, request: web.Request) -> web.Response:
-        lists_nodes = USER_KEY in request and request[USER_KEY].role != "restricted"
+    async def get_readiness(self, request: Request) -> Response:
+        lists_nodes = request.is_authenticated and request.user.role != "restricted"
         return create_json_response(self._gateway.check_readiness(lists_nodes))
 
 
@@ -202,15 +210,15 @@ async def _insert_or_complete(
         raise
 
 
-def _parse_requested_schema(request: web.Request, schema: TableSchema) -> TableSchema | None:
+def _parse_requested_schema(request: Request, schema: TableSchema) -> TableSchema | None:
     """Return the columns that `column_count` and `stored_names` select, or None for the current ones."""
-    if (text := request.query.get("column_count")) is None:
+    if (text := request.get_query_parameter("column_count")) is None:
         return None
     if text not in map(str, range(schema.min_column_count, len(schema.columns) + 1)):
         message = f"column_count must be an integer from {schema.min_column_count} to {len(schema.columns)}"
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
     restored = schema.restore_columns(int(text))
-    return restored.expose_stored_names() if request.query.get("stored_names") == "true" else restored
+    return restored.expose_stored_names() if request.get_query_parameter("stored_names") == "true" else restored
 
 
 def _measure_dropped_columns(schema: TableSchema, row_count: int) -> int:
@@ -221,25 +229,23 @@ def _measure_dropped_columns(schema: TableSchema, row_count: int) -> int:
     return row_count * (schema.raw_row_bytes - schema.to_public().raw_row_bytes)
 
 
-def create_json_response(value: object, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+async def _read_query_body(request: Request, reservation: Reservation) -> list[bytes]:
+    if 0 < (size_bytes := request.get_content_length()) <= MAX_UNCOUNTED_REQUEST_BYTES:
+        return await _read_body(request, size_bytes)
+    _check_body_size(size_bytes, MAX_QUERY_BODY_BYTES)
+    reservation.grow_to(size_bytes)
+    return await _read_body(request, MAX_QUERY_BODY_BYTES, reservation.grow_to)
 
 
-async def _read_query(request: web.Request, reservation: Reservation) -> QueryRequest:
-    size_bytes = request.content_length
-    if size_bytes is not None and size_bytes <= MAX_UNCOUNTED_REQUEST_BYTES:
-        is_received = request.content.is_eof()
-        chunks = [request.content.read_nowait()] if is_received else await _read_body(request, size_bytes)
-    else:
-        _check_body_size(size_bytes or 0, MAX_QUERY_BODY_BYTES)
-        reservation.grow_to(size_bytes or 0)
-        chunks = await _read_body(request, MAX_QUERY_BODY_BYTES, reservation.grow_to)
+def _decode_query(request: Request, chunks: list[bytes]) -> QueryRequest:
+    """Also apply the user's settings and the header Idempotency-Key."""
     query = _decode_body(_query_decoder, chunks)
-    if not (settings := request[USER_KEY].settings):
-        return query
-    given_names = _decode_body(_field_decoder, chunks)
-    defaults = {name: value for name, value in parse_request_fields(dict(settings)).items() if name not in given_names}
-    return msgspec.structs.replace(query, **defaults)
+    if settings := request.user.settings:
+        given_names, fields = _decode_body(_field_decoder, chunks), parse_request_fields(dict(settings))
+        query = msgspec.structs.replace(query, **{name: fields[name] for name in fields if name not in given_names})
+    if b"idempotency-key" in request.headers:
+        query = msgspec.structs.replace(query, idempotency_key=request.get_header(b"idempotency-key"))
+    return query
 
 
 def _decode_body(decoder: msgspec.json.Decoder[BodyT], chunks: list[bytes]) -> BodyT:
@@ -249,16 +255,14 @@ def _decode_body(decoder: msgspec.json.Decoder[BodyT], chunks: list[bytes]) -> B
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid request body: {error}") from None
 
 
-async def _read_body(
-    request: web.Request, max_bytes: int, on_progress: Callable[[int], None] | None = None
-) -> list[bytes]:
+async def _read_body(request: Request, max_bytes: int, on_progress: Callable[[int], None] | None = None) -> list[bytes]:
     """Return the chunks of the body, calling `on_progress` with the byte count after each."""
-    _check_body_size(request.content_length or 0, max_bytes)
+    _check_body_size(request.get_content_length(), max_bytes)
     chunks = []
     size_bytes = 0
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            while chunk := await request.content.readany():
+            while chunk := await request.read_chunk():
                 chunks.append(chunk)
                 size_bytes += len(chunk)
                 _check_body_size(size_bytes, max_bytes)
@@ -266,13 +270,11 @@ async def _read_body(
                     on_progress(size_bytes)
     except TimeoutError:
         raise DraftmarkError(ErrorCode.TIMEOUT, f"the request body did not arrive in {BODY_TIMEOUT_S} s") from None
-    except (web.RequestPayloadError, ConnectionError) as error:
-        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the request body is incomplete: {error}") from None
     return chunks
 
 
-def _require_local_peer(request: web.Request) -> None:
-    peer, own_address = request.remote, request.get_extra_info("sockname", [None])[0]
+def _require_local_peer(request: Request) -> None:
+    peer, own_address = request.channel.peer_host, request.channel.transport.get_extra_info("sockname", [None])[0]
     if peer and peer != own_address and not ipaddress.ip_address(peer).is_loopback:
         message = f"a local load needs a gateway on its own server, but {peer} connected to {own_address}"
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)

@@ -2,31 +2,34 @@
 
 import asyncio
 import logging
+import re
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
-from http import HTTPStatus
-from typing import cast
+from typing import NamedTuple
+from urllib.parse import unquote
 
+import httptools
 import msgspec
-from aiohttp import web
 from prometheus_client import CollectorRegistry
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import CapacityLimit
 from draftmark.gateway.api import Gateway, User
 from draftmark.protocols.connection_limit import ConnectionLimit
-from draftmark.protocols.http.connection import MAX_HEAD_BYTES, ConnectionLimits, HttpConnection
-from draftmark.protocols.http.console import create_console_routes
-from draftmark.protocols.http.handlers import USER_KEY, Handlers, create_json_response
+from draftmark.protocols.http.connection import ConnectionLimits, HttpConnection
+from draftmark.protocols.http.console import create_console_handlers
+from draftmark.protocols.http.handlers import Handlers
 from draftmark.protocols.http.json_rows import compile_json_kernel
 from draftmark.protocols.http.listener import Listener
+from draftmark.protocols.http.messages import JSON_HEADERS, Request, Response
+from draftmark.tasks import cancel_tasks
 
 MAX_CONNECTION_COUNT = 8192
 MAX_PIPELINED_BYTES = 128 << 20
 
-_DISCARD_TIMEOUT_S = 30
-_TABLE_PATH = "/v1/tables/{table:[^/]+}"  # The default pattern matches no name with braces.
+_SHUTDOWN_TIMEOUT_S = 5
+_TABLE_PATH = "/v1/tables/([^/]+)"
 _STATUS_BY_CODE = {
     ErrorCode.UNKNOWN_TABLE: 404,
     ErrorCode.ALREADY_EXISTS: 409,
@@ -46,127 +49,122 @@ _STATUS_BY_CODE = {
 logger = logging.getLogger(__name__)
 
 
+class _Route(NamedTuple):
+    handlers: Mapping[bytes, Callable[[Request], Awaitable[Response | None]]]  # By method. None: it has responded.
+    is_public: bool = False
+
+
 class HttpServer:
     def __init__(self, gateway: Gateway, registry: CollectorRegistry) -> None:
         self._gateway = gateway
-        self._handlers = Handlers(gateway, registry)
-        self._discard_lock = asyncio.Lock()
-        console_routes = create_console_routes()
-        self._public_paths = {"/ready", *(route.path for route in console_routes)}
-        application = web.Application(middlewares=[self._discard_unread_body, self._handle_request])
-        application.add_routes(
-            [
-                web.post("/v1/query", self._handlers.execute_query),
-                web.post(_TABLE_PATH + "/rows", self._handlers.insert_rows),
-                web.post(_TABLE_PATH + "/keys", self._handlers.find_used_keys),
-                web.get(_TABLE_PATH + "/keys", self._handlers.describe_keys),
-                web.post(_TABLE_PATH + "/streams/{name}", self._handlers.exchange_position),
-                web.get("/v1/tables", self._handlers.list_tables),
-                web.get(_TABLE_PATH, self._handlers.get_table),
-                web.get("/v1/local-load", self._handlers.check_local_load),
-                web.get("/v1/status", self._handlers.get_status),
-                web.get("/metrics", self._handlers.get_metrics),
-                web.get("/ready", self._handlers.get_readiness),
-                *console_routes,
-            ]
-        )
-        self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=5)
+        self._handlers = handlers = Handlers(gateway, registry)
+        self._readiness_route = _Route({b"GET": handlers.get_readiness}, is_public=True)
+        self._routes = {
+            b"/v1/query": _Route({b"POST": handlers.execute_query}),
+            b"/v1/tables": _Route({b"GET": handlers.list_tables}),
+            b"/v1/local-load": _Route({b"GET": handlers.check_local_load}),
+            b"/v1/status": _Route({b"GET": handlers.get_status}),
+            b"/metrics": _Route({b"GET": handlers.get_metrics}),
+            b"/ready": self._readiness_route,
+        }
+        for path, handler in create_console_handlers().items():
+            self._routes[path.encode()] = _Route({b"GET": handler}, is_public=True)
+        self._pattern_routes = {
+            _TABLE_PATH + "/rows": _Route({b"POST": handlers.insert_rows}),
+            _TABLE_PATH + "/keys": _Route({b"POST": handlers.find_used_keys, b"GET": handlers.describe_keys}),
+            _TABLE_PATH + "/streams/([^/]+)": _Route({b"POST": handlers.exchange_position}),
+            _TABLE_PATH: _Route({b"GET": handlers.get_table}),
+        }
+        self._connections: set[HttpConnection] = set()
         self._limits = ConnectionLimits(
             ConnectionLimit(MAX_CONNECTION_COUNT, "HTTP connections"),
             CapacityLimit(MAX_PIPELINED_BYTES, "bytes of pipelined requests"),
-            _encode_refusal(ErrorCode.OVERLOADED, f"HTTP connections exceed the limit of {MAX_CONNECTION_COUNT}"),
-            _encode_refusal(ErrorCode.OVERLOADED, f"pipelined requests exceed {MAX_PIPELINED_BYTES} bytes in all"),
-            _encode_refusal(ErrorCode.LIMIT_EXCEEDED, f"the request line and headers exceed {MAX_HEAD_BYTES} bytes"),
+            asyncio.Lock(),
         )
 
     async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Listen on `host` and `port` (0 for any free port), and return the bound port."""
         await asyncio.to_thread(compile_json_kernel)
-        await self._runner.setup()
         self._listener = Listener(self._create_protocol, ssl_context)
         return await self._listener.start(host, port)
 
     async def close(self) -> None:
+        """Give the requests in progress _SHUTDOWN_TIMEOUT_S to end, and start no other."""
         await self._listener.close()
-        await self._runner.cleanup()
+        for connection in list(self._connections):
+            connection.close_after_response()
+        if tasks := [connection.task for connection in self._connections if connection.task]:
+            await asyncio.wait(tasks, timeout=_SHUTDOWN_TIMEOUT_S)
+            await cancel_tasks(tasks)
         self._handlers.close()
 
     def _create_protocol(self) -> asyncio.Protocol:
-        server = self._runner.server
-        assert server is not None
-        return HttpConnection(server, self._limits)
+        return HttpConnection(self._answer_request, self._limits, self._connections)
 
-    @web.middleware
-    async def _discard_unread_body(
-        self, request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
-    ) -> web.StreamResponse:
-        """Read refused bodies at one chunk per loop iteration in all. Unpaced, hundreds stall the loop for seconds."""
-        response = await handler(request)
-        if not request.content.is_eof() and (transport := request.transport):
-            if USER_KEY not in request:
-                response.force_close()
-            with suppress(TimeoutError, ConnectionError, web.RequestPayloadError):
-                await response.prepare(request)
-                await response.write_eof()
-                async with asyncio.timeout(_DISCARD_TIMEOUT_S):
-                    while await request.content.readany():
-                        transport.pause_reading()  # A waiting connection then buffers nothing.
-                        async with self._discard_lock:
-                            await asyncio.sleep(0)
-                        transport.resume_reading()
-        return response
-
-    @web.middleware
-    async def _handle_request(
-        self, request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
-    ) -> web.StreamResponse:
+    async def _answer_request(self, connection: HttpConnection, request: Request) -> None:
         try:
-            if request.path not in self._public_paths:
-                user = await self._authenticate_request(request)
-                try:
-                    cast(HttpConnection, request.protocol).admit_request(user, request.content)
-                except DraftmarkError as error:
-                    response = _create_error_response(error, _STATUS_BY_CODE[error.code])
-                    response.force_close()
-                    return response
-                request[USER_KEY] = user
-            elif request.path == "/ready":
+            if request.error:
+                raise request.error
+            route = self._routes.get(request.target) or self._match_route(request)
+            if not route.is_public:
+                connection.admit_request(request, await self._authenticate_request(request))
+            elif route is self._readiness_route:
                 with suppress(DraftmarkError):  # The token is optional.
-                    request[USER_KEY] = await self._authenticate_request(request)
-            return await handler(request)
-        except DraftmarkError as error:
-            return _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
-        except web.HTTPError as error:
-            message = f"{request.method} {request.path}: {error.reason}"
-            return _create_error_response(DraftmarkError(ErrorCode.INVALID_REQUEST, message), error.status)
-        except Exception:
-            logger.exception("%s %s failed", request.method, request.path)
-            return _create_error_response(
-                DraftmarkError(ErrorCode.INTERNAL, "internal error; see the gateway log"), 500
-            )
+                    request.user, request.is_authenticated = await self._authenticate_request(request), True
+            handler = route.handlers.get(b"GET" if request.method == b"HEAD" else request.method)
+            response = await handler(request) if handler else _create_routing_error(request, route)
+        except Exception as error:
+            if isinstance(error, ConnectionError) and request.channel.transport.is_closing():
+                return
+            if not isinstance(error, DraftmarkError):
+                logger.exception("%s failed", _describe_request(request))
+                error = DraftmarkError(ErrorCode.INTERNAL, "internal error; see the gateway log")
+            if request.is_response_started:  # The client must not take a part of the body for all of it.
+                raise ConnectionAbortedError from None
+            response = _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
+        if response:
+            request.is_last |= not (request.is_complete or request.is_authenticated)
+            request.send_response(response)
 
-    async def _authenticate_request(self, request: web.Request) -> User:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    def _match_route(self, request: Request) -> _Route:
+        """Also set the request's `path_parameters`. The route of an unknown path has no handlers."""
+        if route := self._routes.get(path := _parse_path(request.target)):
+            return route
+        for pattern, route in self._pattern_routes.items():
+            if match := re.fullmatch(pattern, path.decode(errors="replace")):
+                request.path_parameters = tuple(map(unquote, match.groups()))
+                return route
+        return _Route({})
+
+    def _authenticate_request(self, request: Request) -> Awaitable[User]:
+        scheme, _, token = (request.get_header(b"authorization") or "").partition(" ")
         if scheme.lower() != "bearer":
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the header `Authorization: Bearer TOKEN` is required")
-        return await self._gateway.authenticate_token(token.strip(), request.remote or "")
+        return self._gateway.authenticate_token(token.strip(), request.channel.peer_host)
 
 
-def _encode_refusal(code: ErrorCode, message: str) -> bytes:
-    error = DraftmarkError(code, message)
-    status, body = HTTPStatus(_STATUS_BY_CODE[error.code]), msgspec.json.encode(_describe_error(error))
-    head = f"HTTP/1.1 {status} {status.phrase}\r\nConnection: close\r\n" + "Retry-After: 1\r\n" * error.retryable
-    return f"{head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+def _parse_path(target: bytes) -> bytes:
+    try:
+        return httptools.parse_url(target).path or b"/"
+    except httptools.HttpParserInvalidURLError:
+        return target.partition(b"?")[0]
 
 
-def _describe_error(error: DraftmarkError) -> dict[str, object]:
-    return {"error": {"code": error.code, "message": error.message, "retryable": error.retryable}}
+def _describe_request(request: Request) -> str:
+    return (request.method + b" " + _parse_path(request.target)).decode(errors="replace")
 
 
-def _create_error_response(error: DraftmarkError, status: int) -> web.Response:
-    response = create_json_response(_describe_error(error), status)
-    if error.retryable:
-        response.headers["Retry-After"] = "1"
+def _create_routing_error(request: Request, route: _Route) -> Response:
+    status, reason = (405, "Method Not Allowed") if route.handlers else (404, "Not Found")
+    error = DraftmarkError(ErrorCode.INVALID_REQUEST, f"{_describe_request(request)}: {reason}")
+    return _create_error_response(error, status)
+
+
+def _create_error_response(error: DraftmarkError, status: int) -> Response:
+    headers, is_retryable = JSON_HEADERS, error.retryable
+    if is_retryable:
+        headers += b"Retry-After: 1\r\n"
     if error.code is ErrorCode.UNAUTHENTICATED:
-        response.headers["WWW-Authenticate"] = "Bearer"
-    return response
+        headers += b"WWW-Authenticate: Bearer\r\n"
+    body = {"error": {"code": error.code, "message": error.message, "retryable": is_retryable}}
+    return Response(msgspec.json.encode(body), headers, status)

@@ -1,28 +1,31 @@
 """The web console: static files that hold no data, and call the HTTP interface with the user's token."""
 
+from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
-from aiohttp import web
+from draftmark.protocols.http.messages import Request
 
 _DIRECTORY = Path(__file__).parent
 _FILES = {
     **dict.fromkeys(("/", "/console"), _DIRECTORY / "index.html"),
     **{f"/console/{path.name}": path for path in _DIRECTORY.rglob("*") if path.suffix in (".css", ".js")},
 }
-_CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
+_CONTENTS = {path: path.read_bytes() for path in _FILES.values()}
+_CONTENT_TYPES = {".html": b"text/html", ".css": b"text/css", ".js": b"text/javascript"}
 _CHUNK_BYTES = 32 << 10  # Bounds the memory of a client that does not read.
-_HEADERS = {
-    "Content-Security-Policy": "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'",
-    "X-Content-Type-Options": "nosniff",
-    "Cache-Control": "no-cache",
-}
+_HEADERS = (
+    b"Content-Security-Policy: default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'\r\n"
+    b"X-Content-Type-Options: nosniff\r\nCache-Control: no-cache\r\nContent-Type: %b; charset=utf-8\r\n"
+)
 
 
-def create_console_routes() -> list[web.RouteDef]:
-    return [web.get(path, _serve_file) for path in _FILES]
+def create_console_handlers() -> dict[str, Callable[[Request], Awaitable[None]]]:
+    return {url_path: partial(_send_file, path) for url_path, path in _FILES.items()}
 
 
-async def _serve_file(request: web.Request) -> web.StreamResponse:
-    path = _FILES[request.path]
-    headers = {**_HEADERS, "Content-Type": f"{_CONTENT_TYPES[path.suffix]}; charset=utf-8"}
-    return web.FileResponse(path, _CHUNK_BYTES, headers=headers)
+async def _send_file(path: Path, request: Request) -> None:
+    content = _CONTENTS[path]
+    request.start_response(_HEADERS % _CONTENT_TYPES[path.suffix], len(content))
+    for start in range(0, len(content), _CHUNK_BYTES):
+        await request.write_body(content[start : start + _CHUNK_BYTES])

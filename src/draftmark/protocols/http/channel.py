@@ -1,0 +1,44 @@
+"""Flow control of one connection's transport, in both directions."""
+
+import asyncio
+from collections.abc import Iterable
+
+
+class Channel:
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self.transport = transport
+        self.peer_address: tuple[str, int] | None = transport.get_extra_info("peername")
+        self.peer_host = self.peer_address[0] if self.peer_address else ""
+        self.is_writing_paused = False
+        self._drained = asyncio.Event()
+        self._read_blockers: set[object] = set()
+
+    def pause_reading(self, blocker: object) -> None:
+        """Read nothing until `resume_reading` is called for each `blocker`."""
+        if not self._read_blockers and not self.transport.is_closing():
+            self.transport.pause_reading()
+        self._read_blockers.add(blocker)
+
+    def resume_reading(self, blocker: object) -> None:
+        if blocker in self._read_blockers:
+            self._read_blockers.remove(blocker)
+            if not self._read_blockers and not self.transport.is_closing():
+                self.transport.resume_reading()
+
+    def pause_writing(self) -> None:
+        self.is_writing_paused = True
+        self._drained.clear()
+
+    def resume_writing(self) -> None:
+        self.is_writing_paused = False
+        self._drained.set()
+
+    def write_pieces(self, pieces: Iterable[bytes]) -> None:
+        if self.transport.is_closing():
+            raise ConnectionResetError("the connection is closed")
+        self.transport.writelines(pieces)
+
+    async def drain_output(self) -> None:
+        """Return once the write buffer is below its limit. The loss of the connection cancels the caller instead."""
+        if self.is_writing_paused:
+            await self._drained.wait()
