@@ -24,6 +24,10 @@ groups:
         expr: max by (subject) (draftmark_problem{kind="slow_disk"})
         for: 1m
         annotations: {summary: "The disk of {{ $labels.subject }} is slow."}
+      - alert: DraftmarkSlowProcess
+        expr: max by (subject) (draftmark_problem{kind="slow_process"})
+        for: 1m
+        annotations: {summary: "{{ $labels.subject }} gets too little CPU."}
       - alert: DraftmarkDiskAlmostFull
         expr: min by (node_id) (draftmark_node_disk_free_bytes / draftmark_node_disk_total_bytes) < 0.15
         for: 5m

@@ -1,6 +1,10 @@
 """Each fault appears in /ready, /v1/status, the metrics and `cluster status`, with the name of its node."""
 
 import asyncio
+import signal
+import threading
+import time
+from contextlib import contextmanager
 
 import httpx
 import pytest
@@ -124,6 +128,46 @@ def test_gateway_with_a_slow_disk_is_named(cluster, session, write_and_count):
     with cluster.slow_down_disk("gateway-0"):
         wait_for_problems(cluster, session, {("slow_disk", "gateway-0")})
         write_and_count()
+
+
+@contextmanager
+def throttle_process(cluster, name):
+    """Let it run for a tenth of the time, as a CPU quota does."""
+    is_finished = threading.Event()
+
+    def alternate_signals():
+        while not is_finished.wait(0.05):
+            (process,) = cluster.send_signal([name], signal.SIGSTOP)
+            time.sleep(0.45)
+            process.send_signal(signal.SIGCONT)
+
+    thread = threading.Thread(target=alternate_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+def test_throttled_node_is_named_and_gives_up_its_roles_until_it_recovers(cluster, session, write_and_count):
+    name = asyncio.run(cluster.read_status())["controller"]
+
+    async def has_roles():
+        status = await cluster.read_status()
+        primary_count = status["nodes"][NODES.index(name)]["primary_count"]
+        return primary_count != 0 or status["controller"] == name
+
+    async def wait_for_roles(expected):
+        async with asyncio.timeout(120):
+            while await has_roles() != expected:
+                await asyncio.sleep(0.5)
+
+    with throttle_process(cluster, name):
+        wait_for_problems(cluster, session, {("slow_process", name)}, write_and_count)
+        asyncio.run(wait_for_roles(False))
+        write_and_count()
+    asyncio.run(wait_for_roles(True))
 
 
 def test_node_with_a_slow_disk_is_named_and_gives_up_its_primaries(cluster, session, write_and_count):

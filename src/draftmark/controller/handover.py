@@ -40,10 +40,10 @@ MEASURE_FITNESS = Method("measure_fitness", Empty, Fitness)
 class HandoverMonitor:
     """Exists on every node, across its terms."""
 
-    def __init__(self, context: ProcessContext, is_disk_slow: Callable[[], bool]) -> None:
+    def __init__(self, context: ProcessContext, is_slow: Callable[[], bool]) -> None:
         self._context = context
         self._node_id = context.node_config.node_id
-        self._is_disk_slow = is_disk_slow
+        self._is_slow = is_slow
         self._stalled_at_s = -math.inf
         context.rpc_server.register(MEASURE_FITNESS, self._measure_fitness)
 
@@ -52,8 +52,8 @@ class HandoverMonitor:
         node = self._context.topology.nodes.get(self._node_id)
         if node is None or node.is_draining:
             return "it is leaving the cluster"
-        if self._is_disk_slow():
-            return "its disk is slow"
+        if self._is_slow():
+            return "its disk or its process is slow"
         if time.monotonic() - self._stalled_at_s < _STALL_PENALTY_S:
             return f"it published no view for {STALL_TIMEOUT_S:g} s"
         return None

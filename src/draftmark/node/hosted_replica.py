@@ -16,6 +16,7 @@ from typing import Any, cast
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key, get_shard_key
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.cpu_monitor import CpuMonitor
 from draftmark.node.data_directory import ReplicaMarker
 from draftmark.node.registration import RegistrationFence
 from draftmark.node.replica_storage import ReplicaStorage
@@ -60,6 +61,11 @@ class NodeResources:
     max_checkpoint_bytes: float = math.inf  # Replaces CHECKPOINT_BYTES on a disk with little free space.
     # A deletion or a repair makes all replicas' checkpoints due at once. Small ones mostly hold the GIL.
     small_checkpoint_lock: ExpiringLock = field(default_factory=lambda: ExpiringLock(SMALL_CHECKPOINT_HOLD_S))
+    cpu_monitor: CpuMonitor = field(default_factory=CpuMonitor)
+
+    @property
+    def is_slow(self) -> bool:
+        return self.wal.disk_monitor.is_slow or self.cpu_monitor.is_slow
 
     def report_failure(self, error: BaseException) -> None:
         if not self.failure.done():
@@ -167,7 +173,7 @@ class HostedReplica:
     def handle_timer(self) -> None:
         self.state.has_low_space = not self._node.disk.has_space(Reserve.ROWS)
         self._is_log_full = self._is_log_full and not self._has_log_space()
-        self.replica.handle_timer(self._node.wal.disk_monitor.is_slow)
+        self.replica.handle_timer(self._node.is_slow)
         node, primary = self._node, self.replica.primary
         if primary is not None and not primary.has_quorum:
             self._fail_proposals(ErrorCode.UNAVAILABLE, "lost its write quorum")

@@ -82,8 +82,8 @@ class ReplicaHost:
         node.disk.count_unflushed_bytes = lambda: sum(store.unflushed_bytes for store in self.stores.values())
 
     @property
-    def is_disk_slow(self) -> bool:
-        return self._node.wal.disk_monitor.is_slow
+    def is_slow(self) -> bool:
+        return self._node.is_slow
 
     def get_store(self, shard_id: int) -> ShardStore:
         """Return the local store of `shard_id`; raise UNAVAILABLE if this node holds no replica of it."""
@@ -122,6 +122,7 @@ class ReplicaHost:
         coroutines = (
             self._node.wal.write_batches(),
             self._run_timer(),
+            self._node.cpu_monitor.run_probes(),
             self._follow_topology(),
             self._run_cleanup(),
             self._activator.activate_on_request(),
@@ -196,7 +197,8 @@ class ReplicaHost:
             node_id=self._node_id,
             incarnation=self._incarnation,
             replicas=[] if self._node.failure.done() else [hosted.get_status() for hosted in self._replicas.values()],
-            is_disk_slow=self.is_disk_slow,
+            is_disk_slow=self._node.wal.disk_monitor.is_slow,
+            is_process_slow=self._node.cpu_monitor.is_slow,
             indirect_callers=context.rpc_client.detours.list_indirect_callers(),
             unreachable_members=self._members.health.unreachable_members,
             inspection=self._members.inspection,

@@ -89,7 +89,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
         register_key_migration(context, host)
         QueryLogStore().register_methods(context.rpc_server)
         context.silent_nodes.add_listener(distributor.suspects.add)
-        handover = HandoverMonitor(context, lambda: host.is_disk_slow)
+        handover = HandoverMonitor(context, lambda: host.is_slow)
 
         async def run_controller(term: Term) -> None:
             if term.silent_node_id:  # The first round of pings ends too late for the first tick.

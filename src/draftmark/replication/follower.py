@@ -97,7 +97,7 @@ class Follower:
             state.incarnation,
             state.is_trusted and state.is_intact,
             is_store_stalled,
-            state.has_slow_disk,
+            state.is_slow,
             state.has_low_space,
             self.received_index,
             durable_index,

@@ -54,7 +54,7 @@ class Acknowledgement(_Message, frozen=True):
     incarnation: int
     is_trusted: bool
     is_store_stalled: bool
-    has_slow_disk: bool
+    is_slow: bool
     has_low_space: bool
     received_index: int  # The sender's log equals the primary's through this index,
     durable_index: int  # and is fsynced through this one.

@@ -65,6 +65,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     disk_free_bytes: int  # Of the file system, which other nodes may share.
     disk_total_bytes: int
     storage_problems: list[tuple[str, str]] = []  # The kind and message of each.
+    is_process_slow: bool = False
     disk_id: int = 0  # Equal for the nodes of a host that share a file system.
     # The shards whose repair or drain waits for a node with disk space. Empty unless this node is the controller.
     unplaced_shard_ids: list[int] = []

@@ -153,7 +153,7 @@ class Primary:
         is_preferred_ready = (
             successors[0] == state.target[0] and successor.caught_up_for_s >= settings.REBALANCE_DELAY_S
         )
-        is_successor_better = (is_preferred_ready or state.has_slow_disk) and not successor.has_slow_disk
+        is_successor_better = (is_preferred_ready or state.is_slow) and not successor.is_slow
         if state.has_low_space != successor.has_low_space:
             is_successor_better = state.has_low_space
         is_disk_stalled = max(self._own_lag.lag_s, state.store_stall_s) >= settings.DISK_STALL_TIMEOUT_S
@@ -164,9 +164,7 @@ class Primary:
         state = self._state
         peers = [peer for peer in state.target if peer != state.node_id and peer in state.electorate]
         caught_up = [peer for peer in peers if self._followers[peer].is_caught_up]
-        return sorted(
-            caught_up, key=lambda peer: (self._followers[peer].has_low_space, self._followers[peer].has_slow_disk)
-        )
+        return sorted(caught_up, key=lambda peer: (self._followers[peer].has_low_space, self._followers[peer].is_slow))
 
     def _change_voters(self) -> None:
         if self._voter_change is None:

@@ -40,7 +40,7 @@ class FollowerProgress:
         self._lag = LagTracker(state)
         self._behind_at_s = state.now_s
         self.durable_index = 0
-        self.has_slow_disk = self.has_low_space = False
+        self.is_slow = self.has_low_space = False
 
     @property
     def is_responsive(self) -> bool:
@@ -109,7 +109,7 @@ class FollowerProgress:
             if acknowledgement.received_index < self._sent_index:
                 self._send_probe()
         self._is_usable = acknowledgement.is_trusted and not acknowledgement.is_store_stalled
-        self.has_slow_disk, self.has_low_space = acknowledgement.has_slow_disk, acknowledgement.has_low_space
+        self.is_slow, self.has_low_space = acknowledgement.is_slow, acknowledgement.has_low_space
         self._received_index = max(self._received_index, acknowledgement.received_index)
         self.durable_index = max(self.durable_index, acknowledgement.durable_index)
         self._lag.record_progress(self.durable_index)

@@ -70,11 +70,11 @@ class Replica:
         if not self._is_installing:
             self.state.log.compact(index)
 
-    def handle_timer(self, has_slow_disk: bool) -> None:
+    def handle_timer(self, is_slow: bool) -> None:
         """Call every TIMER_INTERVAL_S."""
         state = self.state
         state.now_s += settings.TIMER_INTERVAL_S
-        state.has_slow_disk = has_slow_disk
+        state.is_slow = is_slow
         is_store_behind = state.applied_index < state.commit_index
         state.store_stall_s = state.store_stall_s + settings.TIMER_INTERVAL_S if is_store_behind else 0.0
         if isinstance(self.role, Primary):

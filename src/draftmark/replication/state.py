@@ -24,7 +24,7 @@ class ReplicaState:
     replicated_index: int = 0
     now_s: float = 0.0
     store_stall_s: float = 0.0  # For how long the store has taken none of the waiting committed entries.
-    has_slow_disk: bool = False
+    is_slow: bool = False
     has_low_space: bool = False  # Its disk has too little for further rows.
 
     @property

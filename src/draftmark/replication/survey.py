@@ -81,6 +81,8 @@ class Survey:
                 continue
             if report.is_disk_slow:
                 problems.add(describe_slow_disk(node_id))
+            if report.is_process_slow:
+                problems.add(Problem("slow_process", node_id, f"{node_id} is slow, because it gets too little CPU"))
             problems.update(Problem(kind, node_id, message) for kind, message in report.storage_problems)
             if report.unplaced_shard_ids:
                 problems.add(describe_unplaced_shards(report.unplaced_shard_ids))
