@@ -10,8 +10,8 @@ import threading
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from contextlib import ContextDecorator
 from contextvars import ContextVar
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -68,17 +68,19 @@ class QueryBudget:
     One budget at a time with `may_exceed_pool` is bound only by MAX_QUERY_BYTES, so one of several large scans ends.
     """
 
+    size_bytes = 0
+    is_cancelled = False
+    cpu_limit: "_CpuLimit | None" = None
+    pacer: ThreadPacer | None = None  # Once a thread works for the query.
+    _pooled_bytes = 0
+    _was_large = False
+
     def __init__(self, user_name: str, deadline: float = math.inf, may_exceed_pool: bool = False) -> None:
         self.user_name = user_name
         self.deadline = deadline  # By time.monotonic().
         self.may_exceed_pool = may_exceed_pool
-        self.size_bytes = 0
-        self.is_cancelled = False
-        self.check_cpu_time: Callable[[float], None] | None = None
         self.loop_thread_id = threading.get_ident()
-        self.pacer = ThreadPacer(_MAX_UNPACED_S)
-        self._pooled_bytes = 0
-        self._was_large = False
+        self.start_time = time.monotonic()
 
     def __enter__(self) -> "QueryBudget":
         self._token = _current_budget.set(self)
@@ -131,11 +133,13 @@ def check_budget(next_cost_s: float = 0.0) -> None:
     if budget := _current_budget.get():
         if budget.is_cancelled:
             raise DraftmarkError(ErrorCode.TIMEOUT, "the query was cancelled")
-        if time.monotonic() > budget.deadline:
+        if (now := time.monotonic()) > budget.deadline:
             raise DraftmarkError(ErrorCode.TIMEOUT, f"the query exceeded timeout_ms; raise it, or {_SIZE_ADVICE}")
-        if budget.check_cpu_time:
-            budget.check_cpu_time(next_cost_s)
+        if cpu_limit := budget.cpu_limit:
+            if now + next_cost_s > cpu_limit.end_time:  # Saves the system call for the CPU time.
+                cpu_limit.check_cpu_time(next_cost_s)
         elif threading.get_ident() != budget.loop_thread_id:
+            budget.pacer = budget.pacer or ThreadPacer(budget.start_time + _MAX_UNPACED_S - now)
             budget.pacer.yield_to_requests()
 
 
@@ -168,24 +172,29 @@ class ByteScope:
             self._budget.set_size(self._start_bytes)
 
 
-@contextmanager
-def limit_cpu_time(limit_s: float, may_continue: Callable[[], bool] = lambda: False) -> Iterator[None]:
-    """Make `check_budget` raise CpuLimitError past `limit_s` of this thread's CPU time, unless `may_continue()`."""
-    budget = _current_budget.get() or QueryBudget("")
-    end_time, end_cpu_s = time.monotonic() + limit_s, time.thread_time() + limit_s
+class _CpuLimit(ContextDecorator):
+    def __init__(self, limit_s: float, may_continue: Callable[[], bool] | None) -> None:
+        self._limit_s = limit_s
+        self._may_continue = may_continue
 
-    def check_cpu_time(next_cost_s: float) -> None:
-        # The first comparison saves the system call of the second.
-        if time.monotonic() + next_cost_s > end_time and time.thread_time() + next_cost_s > end_cpu_s:
-            if not may_continue():
+    def __enter__(self) -> None:
+        self._budget = _current_budget.get() or QueryBudget("")
+        self.end_time, self._end_cpu_s = time.monotonic() + self._limit_s, time.thread_time() + self._limit_s
+        self._budget.cpu_limit = self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._budget.cpu_limit = None
+
+    def check_cpu_time(self, next_cost_s: float) -> None:
+        if time.thread_time() + next_cost_s > self._end_cpu_s:
+            if not (self._may_continue and self._may_continue()):
                 raise CpuLimitError
-            budget.check_cpu_time = None
+            self._budget.cpu_limit = None
 
-    budget.check_cpu_time = check_cpu_time
-    try:
-        yield
-    finally:
-        budget.check_cpu_time = None
+
+def limit_cpu_time(limit_s: float, may_continue: Callable[[], bool] | None = None) -> _CpuLimit:
+    """Make `check_budget` raise CpuLimitError past `limit_s` of this thread's CPU time, unless `may_continue()`."""
+    return _CpuLimit(limit_s, may_continue)
 
 
 class ModelForecast:

@@ -17,7 +17,7 @@ def combine_column(column: pa.ChunkedArray) -> pa.Array:
 
 def measure_table(table: pa.Table) -> int:
     """Return the size of `table`'s buffers. One that several columns share counts for each, as it does once encoded."""
-    return sum(column.get_total_buffer_size() for column in table.columns)
+    return sum(map(pa.ChunkedArray.get_total_buffer_size, table.columns))
 
 
 def measure_decoded_array(values: pa.Array) -> int:

@@ -17,6 +17,7 @@ def format_watermark(tick: int) -> str:
     return (_EPOCH + timedelta(microseconds=tick)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
+@lru_cache(16)
 def parse_watermark(text: str) -> int:
     try:
         timestamp = datetime.fromisoformat(text)

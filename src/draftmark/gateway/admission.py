@@ -3,11 +3,10 @@
 import asyncio
 import math
 import time
-from collections import Counter, deque
+from collections import deque
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.shared_read import SharedRead
-from draftmark.tasks import Signal
 
 MIN_PENDING_QUERY_COUNT = 64
 MAX_PENDING_QUERY_COUNT = 2048
@@ -46,7 +45,7 @@ class CapacityLimit:
     def __init__(self, capacity: int, description: str) -> None:
         self.capacity = capacity
         self.used = 0
-        self._user_amounts: Counter[str] = Counter()
+        self._user_amounts: dict[str, int] = {}
         self._description = description
 
     def reserve(self, amount: int = 1, user_name: str = "") -> "Reservation":
@@ -60,7 +59,7 @@ class CapacityLimit:
         return reservation
 
     def get_user_amount(self, user_name: str) -> int:
-        return self._user_amounts[user_name]
+        return self._user_amounts.get(user_name, 0)
 
 
 class Reservation:
@@ -79,7 +78,7 @@ class Reservation:
         if used_by_others and used_by_others + amount > limit.capacity:
             message = f"the gateway is at its limit of {limit.capacity} {limit._description}; retry later"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
-        used_by_user = limit._user_amounts[self._user_name] - self._amount
+        used_by_user = limit._user_amounts.get(self._user_name, 0) - self._amount
         user_capacity = _MAX_USER_SHARE * limit.capacity
         if self._user_name and used_by_user and used_by_user + amount > user_capacity:
             message = f"the user is at its limit of {user_capacity:.0f} {limit._description}; retry later"
@@ -92,9 +91,8 @@ class Reservation:
     def _set_amount(self, amount: int) -> None:
         change, self._amount, user_amounts = amount - self._amount, amount, self._limit._user_amounts
         self._limit.used += change
-        user_amounts[self._user_name] += change
-        if not user_amounts[self._user_name]:
-            del user_amounts[self._user_name]
+        if user_amount := user_amounts.pop(self._user_name, 0) + change:
+            user_amounts[self._user_name] = user_amount
 
     def __enter__(self) -> "Reservation":
         return self
@@ -120,12 +118,13 @@ class LoopSlicer:
 
     def __init__(self) -> None:
         self._end_cpu_s: float | None = None
-        self._slice_reset = Signal()
+        self._slice_reset: asyncio.Event | None = None  # While queries wait.
 
     async def wait_for_slice(self) -> float:
         """Return the seconds waited."""
         start_time = time.monotonic()
         while self._end_cpu_s is not None and time.thread_time() > self._end_cpu_s:
+            self._slice_reset = self._slice_reset or asyncio.Event()
             await self._slice_reset.wait()
         if self._end_cpu_s is None:
             self._end_cpu_s = time.thread_time() + LOOP_SLICE_S
@@ -140,9 +139,10 @@ class LoopSlicer:
         """Reset after `iteration_count` iterations or at `max_cpu_s`. The waiters resume one iteration later."""
         if iteration_count and time.thread_time() < max_cpu_s:
             asyncio.get_running_loop().call_soon(self._reset_slice, iteration_count - 1, max_cpu_s)
-        else:
-            self._end_cpu_s = None
-            self._slice_reset.notify()
+            return
+        if self._slice_reset:
+            self._slice_reset.set()
+        self._end_cpu_s = self._slice_reset = None
 
 
 class BacklogEntry:
@@ -162,7 +162,7 @@ class BacklogEntry:
 
     def check_wait(self, wait_s: float, expected_cost_s: float = 0.0) -> None:
         """Under overload, raise OVERLOADED if the query has waited too long for the CPU. Any thread may call it."""
-        if self.is_gateway_overloaded() and wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):
+        if wait_s > self._max_wait_s and wait_s > _MAX_WAIT_PER_COST * expected_cost_s and self.is_gateway_overloaded():
             message = f"the query waited {wait_s:.1f} s for the CPU of an overloaded gateway; retry later"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
@@ -233,7 +233,8 @@ class QueryAdmission:
 
     def is_full(self) -> bool:
         """Return whether siblings must keep their queries. Under overload, offloading only keeps a core from idling."""
-        return len(self._entries) >= (_MAX_OVERLOAD_OFFLOADED_COUNT if self.is_overloaded() else self._capacity)
+        is_overloaded = self._overload_capacity < math.inf
+        return len(self._entries) >= (_MAX_OVERLOAD_OFFLOADED_COUNT if is_overloaded else self._capacity)
 
     def is_overloaded(self) -> bool:
         return self._overload_capacity < math.inf

@@ -47,7 +47,10 @@ class Authenticator:
         if self._directory and separator and not self._is_admin_token(token) and await self._is_external(name):
             return await self._ask_directory(name, password, client_host, may_use_cache=True)
         if record := await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S, client_host):
-            return self.update_rights(record.to_user(), updates_settings=True)
+            graph = self.get_role_graph()
+            if record is not graph.records.get(record.name) or not (user := graph.token_users.get(record.name)):
+                user = graph.token_users[record.name] = self.update_rights(record.to_user(), updates_settings=True)
+            return user
         if self._issuer and not separator and token.count(".") == 2:
             return await self._admit_identity(await self._issuer.verify_token(token), folds_case=False)
         raise _build_refusal()
@@ -77,12 +80,14 @@ class Authenticator:
 
     def update_rights(self, user: User, updates_settings: bool = False) -> User:
         """Return `user` with its current role and grants, or raise UNAUTHENTICATED if its session is invalid."""
+        if (graph := self.get_role_graph()).token_users.get(user.name) is user:
+            return user
         if user.mapped_roles is None:
             check_session(user, self._catalog.users.get(user.name))
         elif user.expires_at_s is not None and time.time() > user.expires_at_s:
             message = f'the session of user "{user.name}" has expired; connect again'
             raise SessionExpiredError(ErrorCode.UNAUTHENTICATED, message)
-        role, grants, settings = self.get_role_graph().get_rights(user)
+        role, grants, settings = graph.get_rights(user)
         settings = settings if updates_settings else user.settings
         if (role, grants, settings) == (user.role, user.grants, user.settings):
             return user

@@ -1,10 +1,12 @@
 """Majority reads of the published view, each shared by the queries that reached the host before it was sent."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from functools import lru_cache
+from itertools import chain
 
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator.base import Coordinator, Entry
@@ -27,9 +29,7 @@ _MAX_PENDING_READ_COUNT = 256
 _NO_MAJORITY_MESSAGE = "a majority of the coordinator does not answer"
 
 
-class _Waiter(NamedTuple):
-    arrival_time_s: float
-    floor: asyncio.Future[int]
+_Waiter = tuple[float, float, asyncio.Future[int]]  # The arrival time and the deadline, in seconds, and the floor.
 
 
 class FloorReader:
@@ -45,23 +45,43 @@ class FloorReader:
         self._shared_read = shared_read
         self._waiters: deque[_Waiter] = deque()  # In arrival order. No read of this process is in flight for them.
         self._next_poll: asyncio.Handle | None = None
-        self._pending_reads: set[asyncio.Task[None]] = set()
+        self._pending_reads: dict[asyncio.Task[None], Iterable[_Waiter]] = {}
+        # One timer serves all deadlines, since a timer for each query would cost as much as the rest of its wait.
+        self._expiry_timer: asyncio.Handle | None = None
+        self._expiry_time_s = math.inf
         self._clock_gain_s = 0.0
         self._unshared_until_s = 0.0
 
     async def close(self) -> None:
-        if self._next_poll is not None:
-            self._next_poll.cancel()
+        for handle in filter(None, (self._next_poll, self._expiry_timer)):
+            handle.cancel()
         await cancel_tasks(self._pending_reads)
 
-    async def read_floor(self) -> int:
-        """Return a tick that is at least every watermark that any gateway served before this call."""
-        loop = asyncio.get_running_loop()
-        waiter = _Waiter(time.monotonic(), loop.create_future())
-        self._waiters.append(waiter)
+    async def read_floor(self, timeout_s: float = math.inf) -> int:
+        """Return a tick that is at least every watermark that any gateway served before this call.
+
+        Raise TimeoutError after `timeout_s`.
+        """
+        loop, now_s = asyncio.get_running_loop(), time.monotonic()
+        self._waiters.append((now_s, now_s + timeout_s, floor := loop.create_future()))
+        if now_s + timeout_s < self._expiry_time_s:
+            self._schedule_expiry(now_s + timeout_s)
         if self._next_poll is None:
             self._next_poll = loop.call_soon(self._poll_shared_read)
-        return await waiter.floor
+        return await floor
+
+    def _schedule_expiry(self, time_s: float) -> None:
+        if self._expiry_timer is not None:
+            self._expiry_timer.cancel()
+        delay_s, self._expiry_time_s = max(time_s - time.monotonic(), _MIN_TIMER_S), time_s
+        self._expiry_timer = asyncio.get_running_loop().call_later(delay_s, self._expire_waiters)
+
+    def _expire_waiters(self) -> None:
+        now_s, self._expiry_time_s = time.monotonic(), math.inf
+        waiters = list(chain(self._waiters, *self._pending_reads.values()))
+        _resolve_waiters((waiter for waiter in waiters if waiter[1] <= now_s), TimeoutError())
+        if (time_s := min((each for _, each, floor in waiters if not floor.done()), default=math.inf)) < math.inf:
+            self._schedule_expiry(time_s)
 
     async def confirm_view(self, tick: int, revision: int) -> None:
         """Return once a majority of members show the view with `tick` and `revision`, or a later one."""
@@ -73,12 +93,12 @@ class FloorReader:
         shared, waiters, now_s = self._shared_read, self._waiters, time.monotonic()
         sent_at_s, floor_tick = shared.get_result()
         # A floor that this process has not confirmed takes a read of its own, which also yields the view's record.
-        while waiters and waiters[0].arrival_time_s < sent_at_s and floor_tick <= self.tracker.confirmed_tick:
+        while waiters and waiters[0][0] < sent_at_s and floor_tick <= self.tracker.confirmed_tick:
             _resolve_waiters([waiters.popleft()], floor_tick)
             shared.shared_at_s = now_s
         if not waiters:
             return
-        arrival_time_s, claimed_at_s = waiters[0].arrival_time_s, shared.claimed_at_s
+        arrival_time_s, claimed_at_s = waiters[0][0], shared.claimed_at_s
         interval_s = SHARED_READ_INTERVAL_S if now_s - shared.shared_at_s < _SHARING_WINDOW_S else READ_INTERVAL_S
         delay_s = min(claimed_at_s + interval_s, arrival_time_s + MAX_SHARED_WAIT_S) - now_s
         if delay_s < _MIN_TIMER_S / 2 or arrival_time_s < sent_at_s:
@@ -96,9 +116,9 @@ class FloorReader:
         self._shared_read.claimed_at_s = now_s
         if len(waiters) > 1:
             self._shared_read.shared_at_s = now_s
-        task = asyncio.create_task(self._read_for_waiters(waiters))
-        self._pending_reads.add(task)
-        task.add_done_callback(self._pending_reads.discard)
+        task = asyncio.get_running_loop().create_task(self._read_for_waiters(waiters))
+        self._pending_reads[task] = waiters
+        task.add_done_callback(self._pending_reads.pop)
 
     async def _read_for_waiters(self, waiters: Iterable[_Waiter]) -> None:
         try:
@@ -110,9 +130,7 @@ class FloorReader:
         self.read_count += 1
         sent_at_s = time.monotonic()
         entries = await self._coordinator.read_majority(VIEW_KEY, min_revision)
-        floor_tick = self.tracker.record_majority(
-            [decode_view(entry.value, ViewRecord).tick if entry else 0 for entry in entries]
-        )
+        floor_tick = self.tracker.record_majority([_decode_tick(entry.value) if entry else 0 for entry in entries])
         if (clock_gain_s := self._coordinator.get_clock_gain_s()) > self._clock_gain_s + 1:
             self._unshared_until_s = time.monotonic() + _UNSHARED_AFTER_CLOCK_GAIN_S
         self._clock_gain_s = clock_gain_s
@@ -123,11 +141,16 @@ class FloorReader:
         return floor_tick
 
 
-def _resolve_waiters(waiters: Iterable[_Waiter], outcome: int | DraftmarkError) -> None:
-    for _, floor in waiters:
+@lru_cache(4)
+def _decode_tick(encoded_view: bytes) -> int:
+    return decode_view(encoded_view, ViewRecord).tick
+
+
+def _resolve_waiters(waiters: Iterable[_Waiter], outcome: int | Exception) -> None:
+    for _, _, floor in waiters:
         if floor.done():
             continue
-        if isinstance(outcome, DraftmarkError):
+        if isinstance(outcome, Exception):
             floor.set_exception(outcome)
         else:
             floor.set_result(outcome)

@@ -1,11 +1,16 @@
 """The Prometheus metrics of a gateway."""
 
+import math
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import accumulate
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
+from prometheus_client.utils import floatToGoString
 
 from draftmark.gateway.api import QueryResult
 
@@ -46,7 +51,10 @@ class GatewayMetrics(Collector):
     def __init__(self) -> None:
         self.status: dict[str, Any] = {}
         self.registry = CollectorRegistry()
-        self.queries = self._create_counter("queries", "Answered queries", "mode", "status")
+        # Every query updates these, and the library's metrics would take 13 calls for that.
+        self._query_counts: defaultdict[tuple[str, str], int] = defaultdict(int)  # By mode and status.
+        self._duration_counts: defaultdict[str, list[int]] = defaultdict(lambda: [0] * (len(_LATENCY_BUCKETS_S) + 1))
+        self._duration_sums_s: defaultdict[str, float] = defaultdict(float)
         self.errors = self._create_counter("errors", "Failed statements and inserts", "code")
         self.scanning_queries = self._create_counter("scanning_queries", "Answered queries that read rows", "mode")
         self.scanned_rows = self._create_counter("scanned_rows", "Rows read to answer queries", "mode")
@@ -56,13 +64,6 @@ class GatewayMetrics(Collector):
         self.inserted_rows = self._create_counter("inserted_rows", "Acknowledged rows")
         self.sampled_row_budget = Gauge(
             "draftmark_sampled_row_budget", "The most sampled rows that a query now reads", registry=self.registry
-        )
-        self.query_seconds = Histogram(
-            "draftmark_query_seconds",
-            "Time to answer a query, before encoding",
-            ["mode"],
-            buckets=_LATENCY_BUCKETS_S,
-            registry=self.registry,
         )
         self.insert_seconds = Histogram(
             "draftmark_insert_seconds",
@@ -74,13 +75,15 @@ class GatewayMetrics(Collector):
         self.registry.register(self)
 
     def record_query(self, mode: str, result: QueryResult, duration_s: float) -> None:
-        self.queries.labels(mode, result.status).inc()
-        self.query_seconds.labels(mode).observe(duration_s)
+        self._query_counts[mode, result.status] += 1
+        self._duration_counts[mode][bisect_left(_LATENCY_BUCKETS_S, duration_s)] += 1
+        self._duration_sums_s[mode] += duration_s
         if result.rows_scanned:
             self.scanning_queries.labels(mode).inc()
             self.scanned_rows.labels(mode).inc(result.rows_scanned)
 
     def collect(self) -> Iterator[Metric]:
+        yield from self._collect_queries()
         yield from self._collect_health()
         for name, description in _CLUSTER_GAUGES.items():
             if name in self.status:
@@ -104,6 +107,17 @@ class GatewayMetrics(Collector):
                     if report[name] is not None:
                         family.add_metric([table_name, query_class], report[name])
             yield family
+
+    def _collect_queries(self) -> Iterator[Metric]:
+        counts = CounterMetricFamily("draftmark_queries", "Answered queries", labels=["mode", "status"])
+        for labels, count in self._query_counts.items():
+            counts.add_metric(labels, count)
+        description, bounds = "Time to answer a query, before encoding", (*_LATENCY_BUCKETS_S, math.inf)
+        durations = HistogramMetricFamily("draftmark_query_seconds", description, labels=["mode"])
+        for mode, bucket_counts in self._duration_counts.items():
+            buckets = list(zip(map(floatToGoString, bounds), accumulate(bucket_counts), strict=True))
+            durations.add_metric([mode], buckets, self._duration_sums_s[mode])
+        yield from (counts, durations)
 
     def _collect_health(self) -> Iterator[Metric]:
         states = GaugeMetricFamily("draftmark_node_state", "1 for each node's state", labels=["node_id", "state"])

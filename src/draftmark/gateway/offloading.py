@@ -8,8 +8,9 @@ import dataclasses
 import random
 import time
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
+from typing import Any
 
 import msgspec
 import pyarrow as pa
@@ -61,7 +62,7 @@ class QueryOffloader:
         self,
         config: GatewayConfig,
         load: ProcessLoad,
-        execute_locally: Callable[[QueryRequest, User], Awaitable[QueryResult]],
+        execute_locally: Callable[[QueryRequest, User], Coroutine[Any, Any, QueryResult]],
         registry: CollectorRegistry,
     ) -> None:
         self._config = config
@@ -75,6 +76,7 @@ class QueryOffloader:
         self._suspected_until_s: dict[int, float] = {}
         self._accepted_tasks: dict[int, asyncio.Task[object] | None] = {}
         self._offloaded_count = 0
+        self._sample_timer: asyncio.TimerHandle
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -87,13 +89,14 @@ class QueryOffloader:
             stack.push_async_callback(self._client.close)
             self._table.ports[self._index] = await server.start(_LOOPBACK_HOST, 0)
             self._table.host_hashes[self._index] = zlib.crc32(self._config.host_id.encode())
-            group = await stack.enter_async_context(asyncio.TaskGroup())
-            stack.callback(group.create_task(self._run_samples()).cancel)
+            self._sample_loads()
+            stack.callback(lambda: self._sample_timer.cancel())
             yield
 
-    async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
-        if not _may_offload(request):
-            return await self._execute_locally(request, user)
+    def execute_statement(self, request: QueryRequest, user: User) -> Coroutine[Any, Any, QueryResult]:
+        return self._route_query(request, user) if _may_offload(request) else self._execute_locally(request, user)
+
+    async def _route_query(self, request: QueryRequest, user: User) -> QueryResult:
         if (index := self._choose_sibling()) is None:
             return await self._run_query(request, user)
         outcome = await self._offload_query(index, _Query(random.getrandbits(63), request, user))
@@ -136,8 +139,11 @@ class QueryOffloader:
             self._offloaded_count -= 1
 
     async def _run_query(self, request: QueryRequest, user: User) -> QueryResult:
-        with self._load.add_load(QUERY_LOAD):
+        self._load.change_load(QUERY_LOAD)
+        try:
             return await self._execute_locally(request, user)
+        finally:
+            self._load.change_load(-QUERY_LOAD)
 
     async def _accept_query(self, query: _Query) -> _Outcome:
         self._accepted_tasks[query.query_id] = asyncio.current_task()
@@ -161,12 +167,11 @@ class QueryOffloader:
     def _get_address(self, index: int) -> str:
         return f"{_LOOPBACK_HOST}:{self._table.ports[index]:.0f}"
 
-    async def _run_samples(self) -> None:
-        while True:
-            now_s = time.monotonic()
-            self._load.sample_threads(now_s)
-            self._update_siblings(now_s)
-            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+    def _sample_loads(self) -> None:
+        self._sample_timer = asyncio.get_running_loop().call_later(_SAMPLE_INTERVAL_S, self._sample_loads)
+        now_s = time.monotonic()
+        self._load.sample_threads(now_s)
+        self._update_siblings(now_s)
 
     def _update_siblings(self, now_s: float) -> None:
         """Closing the connection to a silent process makes its queries run in this one."""

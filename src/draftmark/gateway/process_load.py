@@ -3,8 +3,7 @@
 import math
 import mmap
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 
 from draftmark.config import MAX_GATEWAY_COUNT
 
@@ -35,20 +34,20 @@ class ProcessLoad:
         self.index = index
         self._is_backlog_full = is_backlog_full
         self._query_load = 0.0
+        self._sampled_load = 0.0
         self._thread_core_count = 0.0  # The CPU time per second outside the event loop, as a moving average.
         self.loop_load = 0.0  # The same for the event loop, times _LOOP_CORE_LOAD.
         self._sample_time_s = -math.inf
         self._sampled_cpu_s = self._sampled_loop_cpu_s = 0.0
 
-    @contextmanager
-    def add_load(self, load: float) -> Iterator[None]:
-        self._query_load += load
+    def add_load(self, load: float) -> "_AddedLoad":
+        """Count `load` until the end of the `with` block of the result."""
+        self.change_load(load)
+        return _AddedLoad(self, load)
+
+    def change_load(self, change: float) -> None:
+        self._query_load += change
         self.publish_load()
-        try:
-            yield
-        finally:
-            self._query_load -= load
-            self.publish_load()
 
     def exclude_thread_time(self, cpu_s: float) -> None:
         """Omit `cpu_s` from the moving average, because `add_load` has covered that work."""
@@ -61,10 +60,23 @@ class ProcessLoad:
         loop_load = _LOOP_CORE_LOAD * (loop_cpu_s - self._sampled_loop_cpu_s) / elapsed_s
         self.loop_load += (loop_load - self.loop_load) * weight
         self._sampled_cpu_s, self._sampled_loop_cpu_s = cpu_s, loop_cpu_s
+        self._sampled_load = self.loop_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
         self.publish_load()
         self._sample_time_s = now_s
 
     def publish_load(self) -> None:
-        load = self._query_load + self.loop_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
+        load = self._query_load + self._sampled_load
         self.table.loads[self.index] = load + FULL_BACKLOG_LOAD * self._is_backlog_full()
         self.table.sample_times_s[self.index] = time.monotonic()
+
+
+class _AddedLoad:
+    def __init__(self, process_load: ProcessLoad, load: float) -> None:
+        self._process_load = process_load
+        self._load = load
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._process_load.change_load(-self._load)

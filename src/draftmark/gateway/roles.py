@@ -39,6 +39,7 @@ class RoleGraph:
     def __init__(self, records: Mapping[str, UserRecord]) -> None:
         self.records = records
         self._roles = {record.user_id: record for record in records.values() if record.is_group}
+        self.token_users: dict[str, User] = {}  # By name, those that presented a token, with their current rights.
         self._rights: dict[tuple[str, frozenset[str]], Rights] = {}
 
     def find_role(self, name: str) -> UserRecord | None:

@@ -79,6 +79,9 @@ class LoadedManifest:
     partial_tables: dict[str, TableModels] = field(default_factory=dict)  # They lack rows with known `time_limits`.
     loading_table_ids: set[str] = field(default_factory=set)
     is_released: bool = False  # A later view has replaced it.
+    # Each query needs these several times. By table id.
+    model_schemas: dict[str, tuple[TableSchema, TableSchema]] = field(default_factory=dict)  # After the input.
+    row_counts: dict[str, int] = field(default_factory=dict)
 
     def get_table(self, table_id: str) -> TableModels | None:
         return self.tables.get(table_id) or self.partial_tables.get(table_id)
@@ -150,13 +153,20 @@ class ServedView:
         return table.get_model_set(self.get_model_schema(schema))
 
     def get_model_schema(self, schema: TableSchema) -> TableSchema:
-        return self._get_table_view(schema).get_model_schema(schema)
+        schemas = self._loaded.model_schemas.get(schema.table_id)
+        if schemas is None or schemas[0] is not schema:
+            schemas = schema, self._get_table_view(schema).get_model_schema(schema)
+            self._loaded.model_schemas[schema.table_id] = schemas
+        return schemas[1]
 
     def get_deletions(self, schema: TableSchema) -> AppliedDeletions:
         return self._get_table_view(schema).deletions
 
     def count_rows(self, schema: TableSchema) -> int:
-        return sum([record.rows.row_count for record in self._get_table_view(schema).models])
+        if (row_count := self._loaded.row_counts.get(schema.table_id)) is None:
+            row_count = sum([record.rows.row_count for record in self._get_table_view(schema).models])
+            self._loaded.row_counts[schema.table_id] = row_count
+        return row_count
 
     def measure_backlog(self, schema: TableSchema, min_age_us: int) -> int:
         """Return the bytes of the table's deltas, or 0 if all of their rows are newer than `min_age_us`."""
@@ -222,7 +232,8 @@ class ServedView:
         )
 
     def _may_count_dropped_rows(self, schema: TableSchema) -> bool:
-        return schema.may_be_outdated or self.get_retained_tick(schema) < schema.dropped_tick
+        dropped_tick = schema.dropped_tick
+        return schema.may_be_outdated or (dropped_tick > 0 and self.get_retained_tick(schema) < dropped_tick)
 
     def _get_table_view(self, schema: TableSchema) -> TableView:
         return self._loaded.manifest.tables.get(schema.table_id, _EMPTY_TABLE)

@@ -1,10 +1,12 @@
 """The Gateway that the HTTP and PostgreSQL servers call."""
 
+from __future__ import annotations  # Each query defines closures, which would evaluate theirs.
+
 import asyncio
 import dataclasses
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -139,7 +141,8 @@ class GatewayService:
         self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
         self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows, self.find_used_keys)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
-        self._offloader = QueryOffloader(context.gateway_config, load, self._execute_locally, self.metrics.registry)
+        execute_locally = partial(self._admit_statement, self._execute_locally)
+        self._offloader = QueryOffloader(context.gateway_config, load, execute_locally, self.metrics.registry)
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -170,8 +173,8 @@ class GatewayService:
             await stack.enter_async_context(self._offloader.serve())
             yield
 
-    async def authenticate_token(self, token: str, client_host: str = "") -> User:
-        return await self._authenticator.authenticate_token(token, client_host)
+    def authenticate_token(self, token: str, client_host: str = "") -> Coroutine[Any, Any, User]:
+        return self._authenticator.authenticate_token(token, client_host)
 
     async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials | None]:
         return await self._authenticator.get_scram_credentials(user_name)
@@ -223,40 +226,49 @@ class GatewayService:
         resolved = await self._resolve_select(select, user, _CATALOG_TIMEOUT_S)
         return await self._choose_main_table(resolved, request, datetime.now(UTC), get_plan)
 
-    async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
-        return await self._offloader.execute_statement(request, user)
+    def execute_statement(self, request: QueryRequest, user: User) -> Coroutine[Any, Any, QueryResult]:
+        return self._offloader.execute_statement(request, user)
 
-    @contextmanager
-    def _admit_statement(self, request: QueryRequest, user: User) -> Iterator[BacklogEntry]:
-        with (
-            self._count_errors(),
-            QueryBudget(user.name),
-            self._statement_limit.reserve(1, user.name),
-            self._admission.admit_query(user.name, get_timeout_s(request, 0)) as backlog_entry,
-        ):
-            self._load.publish_load()
-            yield backlog_entry
-
-    async def _execute_locally(self, request: QueryRequest, user: User) -> QueryResult:
-        arrival_time = time.monotonic()
-        with self._admit_statement(request, user) as backlog_entry:
-            statement = await run_sql_work(partial(parse_statement, request.sql), len(request.sql))
-            if not isinstance(statement, Select | Explain):
+    async def _admit_statement(
+        self, run: Callable[[QueryRequest, User, BacklogEntry], Awaitable[ResultT]], request: QueryRequest, user: User
+    ) -> ResultT:
+        """Every query takes this path, where a context manager for each step would cost 20 more calls."""
+        backlog_entry = reservation = None
+        try:
+            backlog_entry = self._admission.admit_query(user.name, (request.timeout_ms or 0) / 1000)
+            reservation = self._statement_limit.reserve(1, user.name)
+            if self._admission.is_full():
+                self._load.publish_load()
+            with QueryBudget(user.name):
+                return await run(request, user, backlog_entry)
+        except DraftmarkError as error:
+            self.metrics.errors.labels(error.code).inc()
+            raise
+        finally:
+            if backlog_entry:
                 backlog_entry.release()
-                if isinstance(statement, Insert | CreateTableAs):
-                    return await self._write_rows(statement, request, user, backlog_entry)
-                if isinstance(statement, AddColumn) and statement.column.expression:
-                    await self._check_added_column(statement, request, user, backlog_entry)
-                return await self._execute_command(statement, request, user)
-            outcome: QueryResult | str = "canceled"
-            try:
-                outcome = result = await self._answer_query(statement, request, user, arrival_time, backlog_entry)
-                return result
-            except Exception as error:
-                outcome = error.code if isinstance(error, DraftmarkError) else ErrorCode.INTERNAL
-                raise
-            finally:
-                self._query_log.record_query(user, request, time.monotonic() - arrival_time, outcome)
+            if reservation:
+                reservation.release()
+
+    async def _execute_locally(self, request: QueryRequest, user: User, backlog_entry: BacklogEntry) -> QueryResult:
+        arrival_time = time.monotonic()
+        statement = await run_sql_work(partial(parse_statement, request.sql), len(request.sql))
+        if not isinstance(statement, (Select, Explain)):
+            backlog_entry.release()
+            if isinstance(statement, Insert | CreateTableAs):
+                return await self._write_rows(statement, request, user, backlog_entry)
+            if isinstance(statement, AddColumn) and statement.column.expression:
+                await self._check_added_column(statement, request, user, backlog_entry)
+            return await self._execute_command(statement, request, user)
+        outcome: QueryResult | str = "canceled"
+        try:
+            outcome = result = await self._answer_query(statement, request, user, arrival_time, backlog_entry)
+            return result
+        except Exception as error:
+            outcome = error.code if isinstance(error, DraftmarkError) else ErrorCode.INTERNAL
+            raise
+        finally:
+            self._query_log.record_query(user, request, time.monotonic() - arrival_time, outcome)
 
     async def _answer_query(
         self,
@@ -288,16 +300,18 @@ class GatewayService:
                 result = await (self._query_runner.explain_query if isinstance(statement, Explain) else run)(query)
             except DraftmarkError as error:
                 raise schema.translate_error(error) from None
-            await self._catalog.confirm_tables(schemas, self._view_cache.latest_view, timeout_s)
+            await self._catalog.confirm_tables(schemas, self._view_cache.latest_rows, timeout_s)
             return result
 
         return await self._choose_main_table(resolved, request, now, run_query)
 
     async def prepare_insert(self, request: QueryRequest, user: User) -> PreparedInsert:
-        with self._admit_statement(request, user) as backlog_entry:
+        async def parse_and_evaluate(request: QueryRequest, user: User, backlog_entry: BacklogEntry) -> PreparedInsert:
             statement = await run_sql_work(partial(parse_statement, request.sql), len(request.sql))
             assert isinstance(statement, Insert)
             return await self._evaluate_insert(statement, request, user, backlog_entry)
+
+        return await self._admit_statement(parse_and_evaluate, request, user)
 
     async def commit_inserts(
         self, inserts: Sequence[PreparedInsert], request: QueryRequest, user: User, require_client: Callable[[], None]

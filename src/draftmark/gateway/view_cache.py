@@ -9,7 +9,6 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
-from typing import Literal
 
 from draftmark.controller.model_messages import ControllerReport, GatewayReport
 from draftmark.controller.recovery import OFFER_MANIFEST
@@ -75,6 +74,7 @@ class ViewCache:
         self._prefetched: deque[LoadedManifest] = deque(maxlen=3)  # Oldest first; all are newer than `_loaded`.
         self._loaded: LoadedManifest | None = None  # With `_tick`, the newest view that a majority shows.
         self._tick = 0
+        self._views: tuple[ServedView, ...] = ()  # Of those two, if `_tick` is stale and if it is fresh.
         self._written_tick = 0
         self._demands: set[_Demand] = set()
         self._has_work = asyncio.Event()
@@ -107,9 +107,9 @@ class ViewCache:
         started_at_s = time.monotonic()
         floor_timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
         try:
-            async with asyncio.timeout(floor_timeout_s):
-                floor_tick = await self._floor.read_floor()
-                while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
+            floor_tick = await self._floor.read_floor(floor_timeout_s)
+            while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
+                async with asyncio.timeout(started_at_s + floor_timeout_s - time.monotonic()):
                     await self._view_changed.wait()
         except TimeoutError:
             message = f"this gateway could not load the published watermark within {floor_timeout_s:.3g} s"
@@ -146,8 +146,12 @@ class ViewCache:
         """The newest loaded view. Another gateway may have served a later one, so answers use `acquire_view`."""
         if self._loaded is None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "this gateway has not loaded a view yet")
-        status: Literal["complete", "stale", "partial"] = "complete" if self.is_fresh(self._tick) else "stale"
-        return ServedView(self._tick, "partial" if self._loaded.manifest.lagging_shards else status, self._loaded)
+        return self._views[self._freshness.is_fresh(self._tick, read_clocks(self._context.coordinator))]
+
+    @property
+    def latest_rows(self) -> ServedView:
+        """`latest_view` for a caller that ignores its status."""
+        return self._views[0] if self._views else self.latest_view
 
     def is_fresh(self, tick: int) -> bool:
         """Return whether `tick` is known to cover every row acknowledged more than 30 s ago."""
@@ -310,6 +314,10 @@ class ViewCache:
             for replaced in itertools.takewhile(lambda other: other is not loaded, self._list_manifests()):
                 replaced.is_released = True
             self._tick, self._loaded = record.tick, loaded
+            if loaded.manifest.lagging_shards:
+                self._views = (ServedView(record.tick, "partial", loaded),) * 2
+            else:
+                self._views = ServedView(record.tick, "stale", loaded), ServedView(record.tick, "complete", loaded)
             while any(prefetched is loaded for prefetched in self._prefetched):
                 self._prefetched.popleft()
             self._models.release_models(self._list_manifests())
