@@ -1,6 +1,7 @@
 """What the sender and the receiver of a synopsis share. A bad reference costs bits or noise, but never correctness."""
 
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,7 @@ from draftmark.model.coding.floats import expand_codes, round_to_codes
 from draftmark.model.coding.moments import SumModel
 from draftmark.model.coding.samples import read_values
 from draftmark.model.coding.tables import code_table
+from draftmark.model.stratum_index import StratumIndex
 from draftmark.model.synopsis.parts import StratumSet, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.model.synopsis.structure import Structure
@@ -33,11 +35,10 @@ class KnownStrata:
         self.codes = codes
         self.row_counts = expand_codes(statistic_codes[0], FRACTION_BITS)
         self.means = expand_codes(statistic_codes[1:].T, FRACTION_BITS)
-        self._index = _index_strata(codes)
 
-    def find_strata(self, codes: np.ndarray) -> np.ndarray:
-        """Return the index of each stratum of `codes`, or the number of known strata if it is not among them."""
-        return _find_strata(self._index, codes)
+    @cached_property
+    def stratum_index(self) -> StratumIndex:
+        return StratumIndex(self.codes)
 
 
 class ReferenceHeader(msgspec.Struct, frozen=True, array_like=True, eq=False):
@@ -109,26 +110,6 @@ def _allocate_strata(columns: tuple[str, ...], measure_count: int, count: int) -
     return np.zeros((len(columns), count), np.int32), np.zeros((1 + measure_count, count), np.int64)
 
 
-def _compute_keys(codes: np.ndarray) -> np.ndarray:
-    keys = np.zeros(codes.shape[1], np.int64)
-    for column in codes:
-        keys = keys << 32 | column
-    return keys
-
-
-def _index_strata(codes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return the sorted keys of `codes` and their indices, each followed by that of an unknown stratum."""
-    keys = np.append(_compute_keys(codes), np.iinfo(np.int64).max)
-    order = np.argsort(keys, kind="stable")
-    return keys[order], order
-
-
-def _find_strata(index: tuple[np.ndarray, np.ndarray], codes: np.ndarray) -> np.ndarray:
-    (sorted_keys, order), keys = index, _compute_keys(codes)
-    positions = sorted_keys.searchsorted(keys)
-    return np.where(sorted_keys[positions] == keys, order[positions], order[-1])
-
-
 def cap_outliers(values: np.ndarray) -> np.ndarray:
     """A few outliers must not set the scale of the other rows, for their sizes or for the rounding of their sums."""
     if not values.any():
@@ -154,10 +135,10 @@ def _compute_table_statistics(pilot: Synopsis) -> np.ndarray:
 
 def _compute_statistics(stratum_set: StratumSet, codes: np.ndarray, table_means: np.ndarray) -> np.ndarray:
     """Return the rows and then the means of the strata `codes`. Each has one more row, which has `table_means`."""
-    index, measure_count = _index_strata(codes), len(table_means)
+    index, measure_count = StratumIndex(codes), len(table_means)
     row_counts, totals = np.ones(codes.shape[1] + 1), np.tile(np.append(1.0, table_means), (codes.shape[1] + 1, 1))
     for tier in stratum_set.tiers:
-        indices, tier_totals = _find_strata(index, tier.codes), tier.totals.values[:, :, 0, : 1 + measure_count].sum(0)
+        indices, tier_totals = index.find_strata(tier.codes), tier.totals.values[:, :, 0, : 1 + measure_count].sum(0)
         row_counts[indices] += np.abs(tier_totals[:, 0])
         if tier_totals.shape[1] > measure_count:
             totals[indices] += tier_totals * np.sign(tier_totals[:, :1])

@@ -74,7 +74,9 @@ class TierCoder:
         Each known stratum in a range has one number, which is 0 if the tier lacks it. The new strata follow.
         """
         coder, unknown_index = self._coder, len(strata.row_counts)
-        indices = np.full(len(row_counts), unknown_index) if coder.is_decoding else strata.find_strata(codes)
+        indices = (
+            np.full(len(row_counts), unknown_index) if coder.is_decoding else strata.stratum_index.find_strata(codes)
+        )
         order = np.argsort(indices, kind="stable")
         displacements = order - np.arange(len(order))
         if coder.code_parameter(displacements.any()):

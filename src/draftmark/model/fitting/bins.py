@@ -4,13 +4,14 @@ import numpy as np
 
 from draftmark.model.jit import compile_kernel
 from draftmark.model.synopsis.structure import ColumnBins
+from draftmark.model.vectors import LANE_COUNT, VECTOR_BYTES, allocate_stack, broadcast, count_lanes, view_array
 
 LEVEL_BIN_COUNTS = (2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 256)  # The maximum at each bin level.
 MAX_SMALL_DOMAIN = 250  # Up to this many values get one fine bin each.
 _DEPTH_COUNT = 200
 _TAIL_SHARES = 2.0 ** -np.arange(8, 15)
 _NULL_WEIGHT = 8  # NULL gets its own bin as early as a value with this multiple of its rows.
-_SEARCH_BLOCK_ROWS = 512
+_SEARCH_BYTES = (LANE_COUNT + 2) * VECTOR_BYTES
 
 
 def learn_bins(name: str, values: np.ndarray, is_valid: np.ndarray, last_edge: int | None = None) -> ColumnBins:
@@ -50,18 +51,19 @@ def _nest_bins(row_counts: np.ndarray) -> np.ndarray:
 
 @compile_kernel
 def find_bins(edges: np.ndarray, values: np.ndarray, is_valid: np.ndarray) -> np.ndarray:
-    """Return uint8 fine bins. Each step of the binary search runs over a block of rows, which vectorizes."""
-    bins, positions = np.empty(len(values), np.uint8), np.empty(_SEARCH_BLOCK_ROWS, np.uint64)
-    own_edges = edges.copy()  # LLVM vectorizes a gather only from memory that cannot alias `positions`.
-    for start in range(0, len(values), _SEARCH_BLOCK_ROWS):
-        block, length = values[start : start + _SEARCH_BLOCK_ROWS], len(edges) + 1
-        positions[:] = 0
-        while length > 1:
-            half, last = np.uint64(length // 2), np.uint64(length // 2 - 1)
-            for row in range(len(block)):
-                positions[row] += half * np.uint64(own_edges[positions[row] + last] <= block[row])
-            length -= length // 2
-        block_bins, block_is_valid = bins[start:], is_valid[start:]
-        for row in range(len(block)):
-            block_bins[row] = (np.uint8(positions[row]) + 1) * block_is_valid[row]
+    """Return uint8 fine bins, for fewer than 255 `edges`. One vector comparison finds a run, and one the bin in it."""
+    if not len(edges):
+        return is_valid.view(np.uint8).copy()
+    address, bins = allocate_stack(_SEARCH_BYTES), np.empty(len(values), np.uint8)
+    padded = view_array(address, edges[0], (_SEARCH_BYTES // 8,))
+    for index in range(len(padded)):
+        padded[index] = edges[min(index, len(edges) - 1)]
+    for run in range(LANE_COUNT):  # The last vector has the last edge of each run.
+        padded[run - LANE_COUNT] = padded[LANE_COUNT * (run + 1) - 1]
+    runs = view_array(address, broadcast(padded[0]), (LANE_COUNT + 2,))
+    last_edges = runs[LANE_COUNT + 1]
+    for row in range(len(values)):
+        run = count_lanes(last_edges <= values[row])
+        edge_count = LANE_COUNT * run + count_lanes(runs[np.uint64(run)] <= values[row])
+        bins[row] = (min(edge_count, len(edges)) + 1) * is_valid[row]
     return bins

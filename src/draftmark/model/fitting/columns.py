@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.synopsis.parts import NULL_CODE
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
@@ -31,9 +32,9 @@ def read_arrays(schema: TableSchema, rows: pa.Table) -> dict[str, pa.Array]:
 
 
 def read_numbers(array: pa.Array) -> tuple[np.ndarray, np.ndarray]:
-    """Return a read-only view of the int64 or float64 values, and whether each is not NULL."""
-    dtype = np.float64 if array.type == pa.float64() else np.int64
-    values = np.frombuffer(array.buffers()[1] or b"", dtype, len(array), 8 * array.offset)
+    """Return a read-only view of the int32, int64 or float64 values, and whether each is not NULL."""
+    dtype = {pa.float64(): np.float64, pa.int32(): np.int32}.get(array.type, np.int64)
+    values = np.frombuffer(array.buffers()[1] or b"", dtype, len(array), np.dtype(dtype).itemsize * array.offset)
     values.flags.writeable = False
     if not array.null_count:
         return values, np.ones(len(array), np.bool_)
@@ -47,8 +48,41 @@ def read_measures(arrays: dict[str, pa.Array], names: tuple[str, ...], row_count
     """Return float64 [measure, row], with NaN for NULL."""
     measures = np.empty((len(names), row_count))
     for name, target in zip(names, measures, strict=True):
-        target[:] = arrays[name].to_numpy(zero_copy_only=False)
+        _convert_numbers(*read_numbers(arrays[name]), target)
     return measures
+
+
+@compile_hot_kernel
+def _convert_numbers(values: np.ndarray, is_valid: np.ndarray, target: np.ndarray) -> None:
+    for row in range(len(values)):
+        value = np.float64(values[row])
+        target[row] = value if is_valid[row] else np.nan
+
+
+@compile_kernel
+def _list_used_entries(indices: np.ndarray, is_valid: np.ndarray, null_entry: int) -> np.ndarray:
+    is_used = np.zeros(null_entry + 1, np.bool_)
+    for row in range(len(indices)):
+        is_used[np.uint32(indices[row] if is_valid[row] else null_entry)] = True
+    return np.flatnonzero(is_used)
+
+
+@compile_kernel
+def _translate_entries(indices: np.ndarray, is_valid: np.ndarray, entry_codes: np.ndarray) -> np.ndarray:
+    """The last of `entry_codes` is that of NULL."""
+    codes = np.empty(len(indices), np.int32)
+    for row in range(len(indices)):
+        codes[row] = entry_codes[np.uint32(indices[row] if is_valid[row] else len(entry_codes) - 1)]
+    return codes
+
+
+@compile_kernel
+def take_items(items: np.ndarray, indices: np.ndarray) -> np.ndarray:
+    """Return items[indices] without checking bounds. NumPy would first convert `indices` to int64."""
+    result = np.empty(len(indices), items.dtype)
+    for row in range(len(indices)):
+        result[row] = items[np.uint32(indices[row])]
+    return result
 
 
 class Dictionary:
@@ -60,12 +94,12 @@ class Dictionary:
     def encode_values(self, values: pa.Array, can_append: bool = True) -> np.ndarray:
         """Return int32 codes. Without `can_append`, an unknown value gets the length of the dictionary."""
         if pa.types.is_dictionary(values.type):
-            indices = values.indices.fill_null(len(values.dictionary)).to_numpy()
-            used = np.flatnonzero(np.bincount(indices))
+            entries = read_numbers(values.indices.cast(pa.int32()))
+            used = _list_used_entries(*entries, len(values.dictionary))
             codes = np.zeros(len(values.dictionary) + 1, np.int32)
             used_values = values.dictionary.take(pa.array(used, mask=used == len(values.dictionary)))
             codes[used] = self.encode_values(used_values, can_append)
-            return codes.take(indices)
+            return _translate_entries(*entries, codes)
         if values.type == pa.float64():
             values = pc.add(values, 0.0)  # Arrow's hash table distinguishes -0.0 from 0.0.
         found = pc.index_in(values, self.values)

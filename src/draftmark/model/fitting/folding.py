@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from draftmark.model.fitting import kernels, sampling
 from draftmark.model.fitting.bins import find_bins
 from draftmark.model.fitting.builder import SynopsisBuilder
-from draftmark.model.fitting.columns import read_arrays, read_measures, read_numbers
+from draftmark.model.fitting.columns import read_arrays, read_measures, read_numbers, take_items
 from draftmark.model.fitting.kernels import RowBlock
 from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.sketches import SketchFolder
@@ -62,6 +62,7 @@ class _RowFolder:
         self._builder = SynopsisBuilder(schema, plan.structure, plan.dictionaries, plan.moments, plan.stratum_sets)
         self._level = MAX_LEVEL if level is None else level
         self._code_counts = np.zeros(MAX_LEVEL + 1)
+        self._moments = np.zeros((0, 0))  # Every block reuses it.
         self._sketch_folders = list(map(SketchFolder, plan.sketches))
         empty = self._builder.samples[0]
         self._sample_names = [name for name in empty.columns if name not in plan.omitted_columns]
@@ -76,12 +77,12 @@ class _RowFolder:
         inverse_sizes = np.ones(row_count)
         if self._planned_level is not None:
             size_codes = sampling.compute_size_codes(measures, self._plan.size_function.factors)
-            inverse_sizes = FRACTIONS.take(size_codes)
+            inverse_sizes = take_items(FRACTIONS, size_codes)
             self._draw_sample(arrays, codes, size_codes, inverse_sizes)
         bins = {name: self._summarize_column(name, arrays[name], inverse_sizes) for name in builder.summaries}
         for name in builder.edges.keys() & codes.keys():
             all_codes = np.arange(len(builder.dictionaries[name].values) + 1)
-            bins[name] = find_bins(builder.edges[name], all_codes, all_codes != NULL_CODE).take(codes[name])
+            bins[name] = take_items(find_bins(builder.edges[name], all_codes, all_codes != NULL_CODE), codes[name])
         time_column = self._schema.time_column
         times = read_numbers(arrays[time_column] if time_column else pa.array(np.zeros(row_count, np.int64)))[0]
         for folder in self._sketch_folders:
@@ -152,7 +153,10 @@ class _RowFolder:
     def _create_block(self, times: np.ndarray, measures: np.ndarray, bins: list[np.ndarray]) -> RowBlock:
         builder, row_count = self._builder, measures.shape[1]
         null_measures = [builder.measures.index(each.column) for each in builder.moments if each.kind == "nulls"]
-        moments = allocate_aligned((row_count, kernels.pad_moment_count(len(builder.moments))))
+        length = kernels.pad_moment_count(len(builder.moments))
+        if len(self._moments) < row_count or self._moments.shape[1] != length:
+            self._moments = allocate_aligned((row_count, length))
+        moments = self._moments[:row_count]
         kernels.write_moments(measures, np.array(null_measures, np.uint32), moments)
         row_bins = np.column_stack(bins) if bins else np.zeros((row_count, 0), np.uint8)
         return RowBlock(*self._plan.time_axis.assign_buckets(times), moments, row_bins)

@@ -93,6 +93,7 @@ class TierBuilder:
     def __init__(self, resolution: Resolution, structure: Structure, moment_count: int, measure_count: int) -> None:
         self.resolution, self._structure = resolution, structure
         self.stratum_ids = np.zeros(0, np.int64)  # -1 for a stratum that moved to another tier.
+        self._extremes = np.zeros((0, 2, kernels.pad_moment_count(moment_count) * resolution.has_extremes))
         moment_count = moment_count if resolution.has_sums else 1
         self._totals = GridBuilder(resolution.totals_width, 1, moment_count, measure_count)
         self._bins, self._entries = None, np.zeros((0, _MAX_FINE_BIN_COUNT), np.uint32)
@@ -100,7 +101,6 @@ class TierBuilder:
             self._entries = self._list_entries(resolution.bin_level)
             self._bins = GridBuilder(resolution.bins_width, self._entries.max() + 1, moment_count, measure_count)
         self._sums = slice(1, 1 + measure_count)
-        self._extremes = np.zeros((0, 2, kernels.pad_moment_count(1 + measure_count) * resolution.has_extremes))
 
     def _list_entries(self, bin_level: int) -> np.ndarray:
         """Return the entry of each [column, fine bin]. Unused fine bins repeat the column's last entry."""
@@ -115,12 +115,12 @@ class TierBuilder:
         self._extremes[first_index : len(self.stratum_ids)] = [[np.inf], [-np.inf]]
         return first_index + np.arange(len(stratum_ids))
 
-    def add_rows(self, block: kernels.RowBlock, order: np.ndarray, offsets: np.ndarray) -> None:
-        """The rows of stratum i are order[offsets[i]:offsets[i + 1]]."""
+    def add_rows(self, block: kernels.RowBlock, order: np.ndarray) -> None:
+        """`order` is this tier's part of the result of `kernels.sort_rows`."""
         grids = [self._totals, self._bins] if self._bins else [self._totals]
         slots = [grid.reserve_buckets(block.starts, block.ends, len(self.stratum_ids)) for grid in grids]
         totals, bins = (grids[0].values, slots[0]), (grids[-1].values, slots[-1])
-        kernels.add_rows(block, order, offsets, *totals, *bins, self._entries, self._extremes)
+        kernels.add_rows(block, order, kernels.TierGrids(*totals, *bins, self._entries, self._extremes))
 
     def add_tier(self, tier: Tier, sources: np.ndarray, targets: np.ndarray, projection: Projection) -> None:
         """Add the strata `sources` of `tier`, whose resolution is at least that of `self`, to `targets`."""

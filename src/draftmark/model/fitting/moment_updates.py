@@ -1,9 +1,10 @@
-"""Vector operations on VECTOR_LENGTH moments of a row, in which NaN is NULL. Indices are flat and unchecked."""
+"""Holds up to 16 moments of a row in vector registers, and updates grids with them. No address is checked."""
 
 from typing import Any
 
 from llvmlite import ir
 from numba import types
+from numba.extending import models, register_model
 
 from draftmark.model.vectors import compile_intrinsic
 
@@ -11,29 +12,58 @@ VECTOR_LENGTH = 4
 _VECTOR = ir.VectorType(ir.DoubleType(), VECTOR_LENGTH)
 
 
+class _MomentsType(types.Type):
+    def __init__(self, vector_count: int) -> None:
+        self.vector_count = vector_count
+        super().__init__(f"Moments({vector_count})")
+
+
+@register_model(_MomentsType)
+class _MomentsModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, moments_type: _MomentsType) -> None:
+        super().__init__(manager, moments_type, ir.ArrayType(_VECTOR, moments_type.vector_count))
+
+
+def _locate_vector(builder: Any, address: Any, index: int) -> Any:
+    return builder.gep(builder.inttoptr(address, _VECTOR.as_pointer()), [ir.IntType(32)(index)])
+
+
+@compile_intrinsic
+def load_moments(typing_context: Any, address: Any, vector_count: Any) -> Any:
+    """Return the float64 moments at `address`, in which NaN is NULL. `vector_count` is a constant."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        moments = context.get_value_type(signature.return_type)(None)
+        for index in range(vector_count.literal_value):
+            vector = builder.load(_locate_vector(builder, arguments[0], index), align=8)
+            moments = builder.insert_value(moments, vector, index)
+        return moments
+
+    if isinstance(vector_count, types.IntegerLiteral):
+        return _MomentsType(vector_count.literal_value)(types.int64, vector_count), generate_code
+    return None
+
+
 def _define_update(combine: Any) -> Any:
-    """Return an intrinsic that replaces a vector of `target` with `combine(builder, it, a vector of source)`."""
+    """Return an intrinsic that replaces each vector at `address` with `combine(builder, it, that of moments)`."""
 
     @compile_intrinsic
-    def update_vector(typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any) -> Any:
+    def update_moments(typing_context: Any, address: Any, moments: Any) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-            def locate_vector(position: int) -> Any:
-                data = context.make_array(signature.args[position])(context, builder, arguments[position]).data
-                return builder.bitcast(builder.gep(data, [arguments[position + 1]]), _VECTOR.as_pointer())
+            for index in range(moments.vector_count):
+                pointer = _locate_vector(builder, arguments[0], index)
+                old, new = builder.load(pointer, align=8), builder.extract_value(arguments[1], index)
+                builder.store(combine(builder, old, new), pointer, align=8)
 
-            address = locate_vector(0)
-            old, new = builder.load(address, align=8), builder.load(locate_vector(2), align=8)
-            builder.store(combine(builder, old, new), address, align=8)
+        return types.void(types.int64, moments), generate_code
 
-        return types.void(target, types.int64, source, types.int64), generate_code
-
-    return update_vector
+    return update_moments
 
 
 def _add_values(builder: Any, old: Any, new: Any) -> Any:
     return builder.fadd(old, builder.select(builder.fcmp_ordered("==", new, new), new, _VECTOR(None)))
 
 
-add_vector = _define_update(_add_values)
-lower_vector = _define_update(lambda builder, old, new: builder.select(builder.fcmp_ordered("<", new, old), new, old))
-raise_vector = _define_update(lambda builder, old, new: builder.select(builder.fcmp_ordered(">", new, old), new, old))
+add_moments = _define_update(_add_values)
+lower_moments = _define_update(lambda builder, old, new: builder.select(builder.fcmp_ordered("<", new, old), new, old))
+raise_moments = _define_update(lambda builder, old, new: builder.select(builder.fcmp_ordered(">", new, old), new, old))

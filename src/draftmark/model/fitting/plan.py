@@ -1,10 +1,13 @@
 """What every host needs to turn its rows into synopses that add without translation."""
 
+from functools import cached_property
+
 import msgspec
 import numpy as np
 import pyarrow as pa
 
 from draftmark.model.fitting.time_buckets import MAX_WIDTH, TimeAxis
+from draftmark.model.stratum_index import StratumIndex
 from draftmark.model.synopsis.parts import NO_BINS, Moment, Tier
 from draftmark.model.synopsis.structure import Structure
 
@@ -43,7 +46,7 @@ class TierPlan(msgspec.Struct, frozen=True, eq=False):
     resolution: Resolution
 
 
-class SetPlan(msgspec.Struct, frozen=True, eq=False):
+class SetPlan(msgspec.Struct, frozen=True, eq=False, dict=True):
     columns: tuple[str, ...]
     tiers: tuple[TierPlan, ...]
     default: Resolution  # Of the strata that are in no tier.
@@ -51,6 +54,11 @@ class SetPlan(msgspec.Struct, frozen=True, eq=False):
     def list_codes(self) -> np.ndarray:
         """Return the codes of the strata of all tiers."""
         return np.hstack([np.zeros((len(self.columns), 0), np.int32), *(tier.codes for tier in self.tiers)])
+
+    @cached_property
+    def stratum_index(self) -> StratumIndex:
+        """A stratum's id is its position in `list_codes`."""
+        return StratumIndex(self.list_codes())
 
 
 class SizeFunction(msgspec.Struct, frozen=True, eq=False):
@@ -69,7 +77,7 @@ class SketchPlan(msgspec.Struct, frozen=True, array_like=True):
     max_row_bytes: float  # Per fitted row.
 
 
-class Plan(msgspec.Struct, frozen=True, eq=False):
+class Plan(msgspec.Struct, frozen=True, eq=False, weakref=True):
     """It depends on the rows and on the pilot sample, and never on the random draw of a synopsis's sample."""
 
     structure: Structure

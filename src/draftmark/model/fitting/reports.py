@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import chain
+from weakref import WeakKeyDictionary
 
 import msgspec
 import numpy as np
@@ -21,6 +22,8 @@ from draftmark.model.synopsis.parts import Synopsis
 from draftmark.schema import TableSchema
 
 _INITIAL_SAMPLED_ROW_SHARE = 0.2  # The expected encoded size of a sampled row, relative to its raw bytes.
+# Reusing a delta plan reuses the indexes of its strata.
+_DELTA_PLANS = WeakKeyDictionary[Plan, dict[tuple[bool, FittingSettings], Plan]]()
 
 
 class ReportFormat(msgspec.Struct, frozen=True):
@@ -32,7 +35,15 @@ class ReportFormat(msgspec.Struct, frozen=True):
     is_lossless: bool = False  # A delta always is.
 
     def derive_plan(self, shared: SharedPlan, settings: FittingSettings) -> Plan:
-        return create_delta_plan(shared.plan, self.host_count, settings) if self.is_delta else shared.plan
+        if not self.is_delta:
+            return shared.plan
+        plans, key = (
+            _DELTA_PLANS.setdefault(shared.plan, {}),
+            (self.host_count > settings.max_full_host_count, settings),
+        )
+        if key not in plans:
+            plans[key] = create_delta_plan(shared.plan, self.host_count, settings)
+        return plans[key]
 
 
 @lru_cache(1024)

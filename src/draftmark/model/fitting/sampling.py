@@ -15,6 +15,7 @@ _PROBABILITIES = np.minimum(1, FRACTIONS[:, None] / FRACTIONS)
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
 _MAX_FACTOR_SCALE, _BISECTION_COUNT = 1.6, 6
 _MIN_MEAN_MAGNITUDE = 1e-300  # Its reciprocal, times any scale, is finite.
+_CACHED_ROW_COUNT = 1024
 _UNIFORM_BITS = 50  # The product of such a number and a fraction is exact in float64.
 
 
@@ -89,13 +90,19 @@ def concatenate_samples(samples: list[Sample]) -> Sample:
 
 @compile_kernel
 def compute_size_codes(measures: np.ndarray, factors: np.ndarray) -> np.ndarray:
-    squares = np.ones(measures.shape[1])
-    for index, values in enumerate(measures):
-        for row in range(len(values)):
-            square = (values[row] * factors[index]) ** 2
-            squares[row] += square if square > 0 else 0.0
-    bits = (1 / np.sqrt(squares)).view(np.int64)
-    return np.minimum(-((bits - ONE_BITS) >> CODE_SHIFT), MAX_LEVEL).astype(np.uint8)
+    codes, squares = np.empty(measures.shape[1], np.uint8), np.empty(_CACHED_ROW_COUNT)
+    for start in range(0, len(codes), _CACHED_ROW_COUNT):
+        part = codes[start : start + _CACHED_ROW_COUNT]
+        squares[:] = 1.0
+        for index in range(len(measures)):
+            values, factor = measures[index, start:], factors[index]
+            for row in range(len(part)):
+                square = (values[row] * factor) ** 2
+                squares[row] += square if square > 0 else 0.0
+        for row in range(len(part)):
+            bits = int(np.float64(1 / np.sqrt(squares[row])).view(np.int64))
+            part[row] = min(-((bits - ONE_BITS) >> CODE_SHIFT), MAX_LEVEL)
+    return codes
 
 
 @compile_helper
