@@ -1,9 +1,9 @@
 """The result of one statement."""
 
-import json
 from dataclasses import dataclass, field
 from typing import Any
 
+import msgspec
 import pyarrow as pa
 
 
@@ -60,13 +60,13 @@ def decode_answer(body: bytes) -> Answer:
         watermark=fields["watermark"],
         status=fields["status"],
         confidence=float(fields["confidence"]),
-        lagging_shards=json.loads(fields["lagging_shards"]),
-        max_error_met=json.loads(fields["max_error_met"]),
+        lagging_shards=msgspec.json.decode(fields["lagging_shards"]),
+        max_error_met=msgspec.json.decode(fields["max_error_met"]),
         rows_scanned=int(fields["rows_scanned"]),
         retained_since=fields.get("retained_since"),
-        bound_indices=tuple(json.loads(fields["bound_indices"])),
-        may_be_empty_index=json.loads(fields.get("may_be_empty_index", "null")),
+        bound_indices=tuple(msgspec.json.decode(fields["bound_indices"])),
+        may_be_empty_index=msgspec.json.decode(fields.get("may_be_empty_index", "null")),
         now=fields.get("now"),
-        group_ids=json.loads(fields.get("group_ids", "null")),
+        group_ids=msgspec.json.decode(fields.get("group_ids", "null")),
         schema_id=fields.get("schema_id"),
     )

@@ -91,7 +91,7 @@ class Client:
         request: dict[str, Any] = {"sql": sql} | {name: value for name, value in options.items() if value is not None}
         text = blank_comments(sql)
         is_ddl, is_insert = _QUERY_PATTERN.match(text) is None, _INSERT_PATTERN.match(text) is not None
-        is_idempotent, request_id = is_insert or not is_ddl, uuid.uuid4().hex
+        is_idempotent, request_id = is_insert or not is_ddl, is_insert and uuid.uuid4().hex
         if self._min_watermark and not is_ddl and "as_of" not in request:
             request["min_watermark"] = max(request.get("min_watermark", ""), self._min_watermark)
         if is_ddl or request.get("mode") == "exact":
