@@ -11,6 +11,9 @@ from draftmark.schema import Column
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.parsing.simple_filters import find_simple_filter
 from draftmark.sql.parsing.tokens import DIALECT
+from draftmark.sql.planning.column_comparisons import compile_comparisons, list_compared_columns
+from draftmark.sql.planning.filters import Prerequisites
+from draftmark.sql.planning.plan import AggregateScan
 from draftmark.sql.planning.planner import plan_select
 from tests.sql.harness import NOW_US, SCHEMA
 
@@ -50,16 +53,20 @@ FRAMES = [
 ]
 
 
-def describe_statement(parse, sql, time_zone="UTC"):
+def describe_statement(parse, sql, time_zone="UTC", schema=SCHEMA):
     """Return the syntax tree and the plan, or the error in place of either."""
     description = []
     try:
         select = parse(sql)
         description.append((select.table_name, repr(select.query)))
-        plan = plan_select(select, SCHEMA if select.table_name else None, NOW_US, time_zone)
+        plan = plan_select(select, schema if select.table_name else None, NOW_US, time_zone)
         stage = plan.stage
         description += [plan.aggregations, plan.result_schema, plan.reads_clock, stage.outputs, stage.sort_keys]
-        description += [stage.condition, stage.limit, getattr(getattr(stage.source, "rows", None), "condition", None)]
+        description += [stage.condition, stage.limit]
+        if isinstance(scan := stage.source, AggregateScan):  # Its filter is a condition or a predicate.
+            description += [scan.compile_aggregations(Prerequisites(is_validation=True)), scan.has_prerequisites]
+        else:
+            description.append(getattr(getattr(scan, "rows", None), "condition", None))
     except DraftmarkError as error:
         description.append(error.message)
     return description
@@ -103,6 +110,49 @@ def test_long_list_skips_the_general_parser(form, literal):
         sql = FRAMES[0].format(form.format(column, " ,\n".join(map(literal.format, range(1, 1200, 2)))))
         assert parse_statement(sql).template is not None
         assert describe_statement(parse_statement, sql) == describe_statement(parse_uncached_statement, sql)
+
+
+@pytest.mark.parametrize("time_zone", ["UTC", "America/Chicago"])
+@pytest.mark.parametrize(
+    "column_type",
+    [
+        "SMALLINT",
+        "INT",
+        "BIGINT",
+        "REAL",
+        "FLOAT8",
+        "NUMERIC(9, 2)",
+        "TEXT",
+        "BOOL",
+        "DATE",
+        "TIMESTAMP",
+        "TIMESTAMPTZ",
+    ],
+)
+def test_directly_bound_literals_give_the_predicate_of_the_binder(column_type, time_zone):
+    schema = parse_statement(f"CREATE TABLE t (x {column_type}, y {column_type})").schema
+    numbers = [*NUMBERS, "8", "0.1", "7.005", "-0.0", "16777217", "9007199254740993", "9223372036854775806"]
+    numbers += ["'7'::INT4", "'0.1'::FLOAT8", "'0.1'::FLOAT4", "'2.555'::NUMERIC", "'70000'::INT2", "1e-30", "NULL"]
+    times = [*TIMES, "'2025-11-02 24:00'", "TIMESTAMP '2025-03-09 02:30:00.1234565'", "DATE '0001-01-01'"]
+    own_literals = STRINGS if column_type in ("TEXT", "BOOL") else times if column_type[:4] in "DATE TIME" else numbers
+    generator, direct_count = random.Random(column_type), 0
+
+    def draw_literal():
+        return generator.choice(own_literals if generator.random() < 0.95 else numbers + STRINGS + times)
+
+    for _ in range(400):
+        forms = [f"{operator} {{}}" for operator in ("=", "<>", "<", "<=", ">", ">=")]
+        forms += ["BETWEEN {} AND {}", "IN ({})", "IN ({}, {}, {})", "= ANY(ARRAY[{}, {}])"]
+        comparisons = [
+            f"{generator.choice(('x', 't.x', 'y'))} {form.format(draw_literal(), draw_literal(), draw_literal())}"
+            for form in generator.choices(forms, k=generator.randint(1, 3))
+        ]
+        sql = f"SELECT COUNT(*) FROM t WHERE {' AND '.join(comparisons)}"
+        expected = describe_statement(parse_uncached_statement, sql, time_zone, schema)
+        assert describe_statement(parse_statement, sql, time_zone, schema) == expected, sql
+        columns = list_compared_columns(schema, "t", time_zone)
+        direct_count += compile_comparisons(parse_statement(sql).query.where, columns) is not None
+    assert direct_count > 30 or column_type == "BOOL"
 
 
 def test_statements_with_other_filters_share_a_template():

@@ -29,6 +29,7 @@ _WARMUP_FUNCTIONS = (
     "draftmark.model.fitting.warm_up:warm_up_fitting",
     "draftmark.ingest.warmup:compile_ingest_kernels",
     "draftmark.scan.kernels:compile_scan_kernels",
+    "draftmark.sql.execution.cell_kernels:compile_cell_kernels",
     "draftmark.protocols.http.json_rows:compile_json_kernel",
     "draftmark.protocols.postgres.data_rows:compile_row_kernels",
 )

@@ -15,13 +15,17 @@ import pyarrow as pa
 from draftmark.fair_share import FairExecutor, ResultT
 from draftmark.query_budget import ByteScope, CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.sql.aggregation import GroupEstimates
-from draftmark.sql.execution.executor import SelectResult, execute_select
+from draftmark.sql.execution.executor import execute_select
+from draftmark.sql.execution.results import SelectResult
 from draftmark.sql.execution.row_sources import RowSource
+from draftmark.sql.execution.single_scan import find_single_scan
 from draftmark.sql.planning.plan import SelectPlan
 from draftmark.table_sizes import MAX_SLICE_BYTES, measure_decoded_table, measure_table
 
 MAX_INLINE_GROUP_COUNT = 30_000
 MAX_INLINE_ARRAY_COST_S = 0.01
+
+_MAX_UNMETERED_CELL_COUNT = 120_000  # About a millisecond of work, and 3 MB.
 
 _SourceCall = Callable[[], Awaitable[Any]]
 
@@ -57,7 +61,22 @@ async def run_array_work(function: Callable[[], ResultT], group_count: int) -> R
 
 
 async def run_select(plan: SelectPlan, source: RowSource, max_absolute_error: float = 0.0) -> SelectResult:
-    return await run_steps(partial(execute_select, plan, max_absolute_error=max_absolute_error), source)
+    if (scan := find_single_scan(plan)) is None:
+        return await run_steps(partial(execute_select, plan, max_absolute_error=max_absolute_error), source)
+    estimates = await source.aggregate(scan.aggregation, scan.selector)
+    cell_count = estimates.group_count * max(len(plan.stage.outputs), len(estimates.measures))
+    if (
+        plan.stage.evaluates_only_slots
+        and cell_count <= _MAX_UNMETERED_CELL_COUNT
+        and estimates.group_count <= MAX_INLINE_GROUP_COUNT
+    ):
+        return _check_result_size(scan.build_result(estimates, max_absolute_error))
+
+    def build_result() -> SelectResult:
+        charge_bytes(_measure_input(estimates), "the groups or rows")
+        return _check_result_size(scan.build_result(estimates, max_absolute_error))
+
+    return await run_array_work(build_result, estimates.group_count)
 
 
 async def run_steps(execute: Callable[[RowSource], Coroutine[Any, Any, ResultT]], source: RowSource) -> ResultT:
@@ -102,10 +121,11 @@ def _advance_execution(execution: Coroutine[Any, Any, Any], value: object) -> An
     try:
         return execution.send(value)
     except StopIteration as stop:
-        result = stop.value
-    if (
-        isinstance(result, SelectResult)
-        and result.table.get_total_buffer_size() * result.table.num_columns > MAX_SLICE_BYTES
-    ):
-        charge_bytes(measure_table(result.table), "the result")
+        return _check_result_size(stop.value) if isinstance(stop.value, SelectResult) else stop.value
+
+
+def _check_result_size(result: SelectResult) -> SelectResult:
+    if result.table.get_total_buffer_size() * result.table.num_columns > MAX_SLICE_BYTES:
+        with ByteScope():
+            charge_bytes(measure_table(result.table), "the result")
     return result

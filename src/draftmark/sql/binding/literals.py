@@ -3,7 +3,7 @@
 import math
 import re
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any, NamedTuple
@@ -167,27 +167,33 @@ def parse_timestamp(text: str, sql_type: SqlType, session_zone: str) -> int:
     match = _TIMESTAMP.fullmatch(text.strip())
     if match is None:
         raise _build_input_error(sql_type, text)
-    hour, minute, second = (int(part or 0) for part in match.group(6, 7, 8))
-    if (match[10] and hour > 12) or (hour == 24 and float(match[9] or 0)) or int(match[12] or 0) > 15:
+    year, month, day, packed_month, packed_day, hours, minutes, seconds, fraction, meridiem, sign, *offset, zone = (
+        match.groups("")
+    )
+    hour, minute, second = int(hours or 0), int(minutes or 0), int(seconds or 0)
+    if (meridiem and hour > 12) or (hour == 24 and float(fraction or 0)) or (sign and int(offset[0]) > 15):
         raise build_invalid_error(f'date/time field value out of range: "{text}"')
-    if match[15]:
-        if match[15].upper() == "BC":
+    if zone:
+        if zone.upper() == "BC":
             raise build_invalid_error(f'the date "{text}" is out of the range of the years 1 to 9999 AD')
-        time_zone = time_zone if match[15].upper() == "AD" else resolve_time_zone(match[15])
-    if match[10]:
-        hour = hour % 12 + (12 if match[10].upper() == "PM" else 0)
-    is_end_of_day = (hour, minute, second) == (24, 0, 0)
-    date_parts = int(match[1]), int(match[2] or match[4]), int(match[3] or match[5])
+        time_zone = time_zone if zone.upper() == "AD" else resolve_time_zone(zone)
+    if meridiem:
+        hour = hour % 12 + (12 if meridiem.upper() == "PM" else 0)
     try:
-        local_us = _count_microseconds(datetime(*date_parts, 0 if is_end_of_day else hour, minute, second))
+        if minute > 59 or second > 59 or (hour > 23 and (hour, minute, second) != (24, 0, 0)):
+            raise ValueError
+        ordinal = date(int(year), int(month or packed_month), int(day or packed_day)).toordinal()
     except ValueError:
         raise build_invalid_error(f'date/time field value out of range: "{text}"') from None
+    local_us = MIN_TIMESTAMP_US + (ordinal - 1) * DAY_US
     if sql_type is SqlType.DATE:
-        return local_us // DAY_US * DAY_US
-    local_us += is_end_of_day * DAY_US + (round(Decimal(match[9]) * SECOND_US) if match[9] else 0)
-    if match[11]:
-        offset_s = int(match[12]) * 3600 + int(match[13] or 0) * 60 + int(match[14] or 0)
-        utc_us = local_us - (offset_s if match[11] == "+" else -offset_s) * SECOND_US
+        return local_us
+    local_us += (hour * 3600 + minute * 60 + second) * SECOND_US
+    if fraction:
+        local_us += round(Decimal(fraction) * SECOND_US) if len(fraction) > 7 else int(fraction[1:].ljust(6, "0"))
+    if sign:
+        offset_s = int(offset[0]) * 3600 + int(offset[1] or 0) * 60 + int(offset[2] or 0)
+        utc_us = local_us - (offset_s if sign == "+" else -offset_s) * SECOND_US
     else:
         utc_us = convert_wall_clock(local_us, time_zone)
     if sql_type is SqlType.TIMESTAMPTZ:

@@ -66,7 +66,7 @@ def build_zone_conversion(operand: Expression, time_zone: str, result_type: SqlT
     return build_call("convert_zone", (operand,), result_type, (time_zone, result_type is SqlType.TIMESTAMPTZ))
 
 
-def _parse_constant(text: str, sql_type: SqlType, time_zone: str) -> Any:
+def parse_constant(text: str, sql_type: SqlType, time_zone: str) -> Any:
     if sql_type in TIME_TYPES:
         return parse_timestamp(text, sql_type, time_zone)
     if sql_type is SqlType.BOOLEAN:
@@ -101,7 +101,7 @@ def build_cast(operand: Expression, sql_type: SqlType, time_zone: str = "UTC") -
             return Constant(None, sql_type)
         if isinstance(operand.value, str):
             text = operand.value.resolve_type(sql_type) if type(operand.value) is UntypedParameter else operand.value
-            return Constant(_parse_constant(text, sql_type, time_zone), sql_type)
+            return Constant(parse_constant(text, sql_type, time_zone), sql_type)
         if source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES:
             check_range(value := convert_number(operand.value, sql_type, source_type), sql_type)
             return Constant(value, sql_type)

@@ -126,6 +126,8 @@ def unify_array_types(arrays: list[pa.Array]) -> list[pa.Array]:
 
 def convert_to_result(parts: list[pa.Array], sql_type: SqlType, result_type: pa.DataType) -> list[pa.Array]:
     """Convert an estimate, and its bounds if `parts` has them, to `result_type` or to a wider decimal type."""
+    if parts[0].type == parts[len(parts) // 2].type == parts[-1].type == result_type:
+        return parts
     if pa.types.is_decimal(result_type):
         return _convert_to_decimals(parts, result_type.scale)
     if sql_type is SqlType.NUMERIC:
@@ -141,4 +143,6 @@ def convert_to_result(parts: list[pa.Array], sql_type: SqlType, result_type: pa.
             raise build_range_error(sql_type)
     if sql_type is SqlType.DATE:
         parts = [part.view(pa.timestamp("us")) for part in parts]
+    elif sql_type in TIME_TYPES:
+        return [part.view(result_type) for part in parts]
     return [part if part.type == result_type else part.cast(result_type) for part in parts]

@@ -14,7 +14,7 @@ from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array, uni
 from draftmark.sql.expressions import SqlType
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Frame:
     """Rows of estimates. In a column without uncertainty, the estimate and its bounds may be one object.
 
@@ -40,11 +40,15 @@ class Frame:
     def is_exact(self) -> bool:
         return all(map(is_exact_interval, self.columns)) and (self.has_rows is None or bool(self.has_rows.all()))
 
-    def take_rows(self, indices: np.ndarray, column_indices: frozenset[int] | None = None) -> "Frame":
+    def take_rows(
+        self, indices: np.ndarray, column_indices: frozenset[int] | None = None, are_distinct: bool = False
+    ) -> "Frame":
         """Select rows. With `column_indices`, only those columns are valid in the result."""
         arrow_indices = pa.array(indices)
         columns = [
-            take_interval(column, arrow_indices) if column_indices is None or index in column_indices else column
+            take_interval(column, arrow_indices, are_distinct)
+            if column_indices is None or index in column_indices
+            else column
             for index, column in enumerate(self.columns)
         ]
         arrays = [None if array is None else array[indices] for array in (*self.masks, self.group_ids)]
@@ -78,9 +82,11 @@ def is_exact_interval(interval: Interval) -> bool:
     return interval.low is interval.estimate and interval.high is interval.estimate and interval.may_be_null is None
 
 
-def take_interval(interval: Interval, indices: pa.Array) -> Interval:
+def take_interval(interval: Interval, indices: pa.Array, are_distinct: bool = False) -> Interval:
     parts = [interval.estimate] if is_exact_interval(interval) else [interval.estimate, interval.low, interval.high]
-    for part in parts if pa.types.is_string(parts[0].type) else ():  # Repeated indices make copies of a text.
+    for part in (
+        () if are_distinct or not pa.types.is_string(parts[0].type) else parts
+    ):  # A repeated index copies a text.
         size_bytes = pc.sum(pc.binary_length(part).take(indices)).as_py() or 0
         charge_bytes(max(size_bytes - part.nbytes, 0), "the texts")
     parts = [pc.call_function("array_take", [part, indices]) for part in parts]

@@ -4,16 +4,18 @@ A row's selection error is the largest relative margin by which it could be on t
 another row. It is infinite where a margin has no meaning: for group keys, times, NULLs and the existence of a row.
 """
 
-from dataclasses import replace
 from functools import reduce
 
 import numpy as np
+import pyarrow as pa
 
-from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.aggregation import Interval
+from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 from draftmark.sql.evaluation.evaluator import evaluate_vector
 from draftmark.sql.evaluation.frames import Frame, fill_mask
 from draftmark.sql.evaluation.vectors import Vector, store_vector
-from draftmark.sql.execution.precision import NATIVE_NUMBER_TYPES, compute_relative_errors
+from draftmark.sql.execution.cell_errors import compute_relative_errors, is_native_interval, locate_interval
+from draftmark.sql.execution.cell_kernels import raise_rank_errors
 from draftmark.sql.execution.selection import Selection
 from draftmark.sql.expressions import TRUE, Call, Expression, Slot, SortKey
 from draftmark.sql.planning.plan import Stage, collect_slot_indices
@@ -29,9 +31,11 @@ def compute_selection_errors(stage: Stage, selection: Selection, keeps_possible_
         return None
     exists = frame.is_certain if keeps_possible_rows else frame.has_rows
     # Parts of a condition are evaluated without the parts that guard them, so no row may raise an error.
-    frame = replace(frame, is_certain=np.zeros(frame.row_count, np.bool_))
+    frame = Frame(
+        frame.columns, frame.row_count, frame.is_likely, np.zeros(frame.row_count, np.bool_), *frame.masks[2:]
+    )
     errors = np.zeros(frame.row_count)
-    leading = np.concatenate([selection.skipped_indices, listed])
+    leading = np.concatenate([selection.skipped_indices, listed]) if stage.offset else listed
     is_omitted = np.ones(frame.row_count, np.bool_) if selection.can_pass is None else selection.can_pass.copy()
     is_omitted[leading] = False
     is_full = len(listed) == stage.limit
@@ -100,55 +104,38 @@ def _record_rank_errors(
     stage: Stage, frame: Frame, ahead: np.ndarray, is_behind: np.ndarray, errors: np.ndarray
 ) -> None:
     """Raise `errors` on both sides, where a row in `is_behind` could sort before one of the sorted rows `ahead`."""
-    if not stage.sort_keys or not len(ahead):
-        return
-    behind = np.flatnonzero(is_behind & _find_overlaps(stage.sort_keys[0], frame, ahead))
+    behind = is_behind.nonzero()[0]
     for key in stage.sort_keys:
         if not len(ahead) or not len(behind):
             return
-        indices, ahead_count = np.concatenate([ahead, behind]), len(ahead)
-        vector = evaluate_vector(key.expression, frame.take_rows(indices, collect_slot_indices([key.expression])))
-        key_errors = _compute_key_errors(key, vector, ahead_count, stage.has_relative_error(key.expression))
-        errors[indices] = np.maximum(errors[indices], key_errors)
-        # The next key orders only the rows that tie with the last one ahead.
-        last = ahead_count - 1
-        is_tied = vector.is_null if vector.is_null[last] else ~vector.is_null & (vector.values == vector.values[last])
-        ahead, behind = ahead[is_tied[:ahead_count]], behind[is_tied[ahead_count:]]
-
-
-def _find_overlaps(key: SortKey, frame: Frame, ahead: np.ndarray) -> np.ndarray | bool:
-    """Rule out most rows cheaply if `key` is a plain aggregate: return the mask of those that reach a row `ahead`."""
-    if type(key.expression) is not Slot:
-        return True
-    column = frame.columns[key.expression.index]
-    parts = (column.estimate, column.low, column.high)
-    if column.may_be_null is not None or any(part.null_count or part.type not in NATIVE_NUMBER_TYPES for part in parts):
-        return True
-    low, high = convert_to_numpy(column.low), convert_to_numpy(column.high)
-    return high >= low[ahead].min() if key.is_descending else low <= high[ahead].max()
-
-
-def _compute_key_errors(key: SortKey, vector: Vector, ahead_count: int, is_relative: bool) -> np.ndarray:
-    errors = np.zeros(len(vector.values))
-    indices = np.flatnonzero(~vector.is_always_null)
-    ahead, behind = indices[indices < ahead_count], indices[indices >= ahead_count]
-    if len(ahead) and len(behind):
-        larger, smaller = (ahead, behind) if key.is_descending else (behind, ahead)
-        lowest, highest = vector.low[larger].min(), vector.high[smaller].max()
-        larger, smaller = larger[vector.low[larger] < highest], smaller[vector.high[smaller] > lowest]
-        if is_relative and len(larger) and not isinstance(lowest, str):
-            excess = np.zeros(len(errors))
-            excess[larger] = float(highest) - vector.low[larger].astype(float)
-            excess[smaller] = vector.high[smaller].astype(float) - float(lowest)
-            ahead, behind = (larger, smaller) if key.is_descending else (smaller, larger)
-            magnitudes = np.abs(vector.values[ahead].astype(float))
-            errors[ahead] = _divide_excess(excess[ahead], magnitudes)
-            errors[behind] = np.minimum(_divide_excess(excess[behind], magnitudes.min()), errors[ahead].max())
+        expression, is_relative = key.expression, stage.has_relative_error(key.expression)
+        options = key.is_descending, key.is_nulls_first, is_relative
+        if is_relative and type(expression) is Slot and is_native_interval(column := frame.columns[expression.index]):
+            raise_rank_errors(*locate_interval(column), ahead, behind, *options, errors)
+            if key is stage.sort_keys[-1]:
+                return
+            indices = np.concatenate([ahead, behind])
+            values, is_null = convert_to_numpy(column.estimate)[indices], get_null_mask(column.estimate)[indices]
         else:
-            errors[larger] = errors[smaller] = np.inf
-    # A NULL on the side where NULLs do not belong changes places with any value on the other side.
-    null_side, value_side = (slice(ahead_count), slice(ahead_count, None))[:: 1 if key.is_nulls_first else -1]
-    if vector.can_be_null[value_side].any() and not vector.is_always_null[null_side].all():
-        errors[value_side][vector.can_be_null[value_side]] = np.inf
-        errors[null_side][(vector.is_null & ~vector.is_always_null)[null_side]] = np.inf
-    return errors
+            indices = np.concatenate([ahead, behind])
+            vector = evaluate_vector(expression, frame.take_rows(indices, collect_slot_indices([expression])))
+            is_relative &= not isinstance(vector.low[0], str)
+            column, key_errors = _convert_to_floats(vector, is_relative), errors[indices]
+            sides = np.split(np.arange(len(indices)), [len(ahead)])
+            raise_rank_errors(*locate_interval(column), *sides, *options[:2], is_relative, key_errors)
+            errors[indices], values, is_null = key_errors, vector.values, vector.is_null
+        # The next key orders only the rows that tie with the last one ahead.
+        last = len(ahead) - 1
+        is_tied = is_null if is_null[last] else ~is_null & (values == values[last])
+        ahead, behind = ahead[is_tied[: last + 1]], behind[is_tied[last + 1 :]]
+
+
+def _convert_to_floats(vector: Vector, is_relative: bool) -> Interval:
+    """Without `is_relative` only the order matters, so ranks replace the values, which a float may not hold."""
+    parts = np.concatenate([vector.values, vector.low, vector.high])
+    parts = parts if is_relative else np.unique(parts, return_inverse=True)[1]
+    masks = vector.is_null, vector.is_always_null, vector.is_always_null
+    estimate, low, high = (
+        pa.array(part, mask=mask) for part, mask in zip(parts.astype(float).reshape(3, -1), masks, strict=True)
+    )
+    return Interval(estimate, low, high, vector.can_be_null & ~vector.is_always_null)

@@ -17,33 +17,34 @@ from draftmark.sql.aggregation import (
     Aggregation,
     GroupEstimates,
     Interval,
-    Measure,
     Predicate,
     RowOrder,
 )
-from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
+from draftmark.sql.arrays import encode_groups, get_null_mask
 from draftmark.sql.binding.operators import build_and
-from draftmark.sql.evaluation.evaluator import evaluate_expression
-from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array, convert_to_result
+from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array
 from draftmark.sql.evaluation.frames import (
     Frame,
     LookupTable,
     build_exact_interval,
     concatenate_frames,
-    conform_interval,
     fill_mask,
 )
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.vectors import require_exact
+from draftmark.sql.execution.cell_errors import compute_relative_errors
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.certain_claims import find_claimed_cells, widen_unproven_cells
 from draftmark.sql.execution.generated_rows import generate_rows
+from draftmark.sql.execution.group_frames import COUNT_ROWS, build_empty_estimates, build_group_frame
 from draftmark.sql.execution.group_ids import prefix_group_ids, request_group_ids
-from draftmark.sql.execution.precision import compute_relative_errors, is_number_type
+from draftmark.sql.execution.precision import is_number_type
 from draftmark.sql.execution.projection import GroupSelector, Projection, compute_miss_rate_share, project_rows
 from draftmark.sql.execution.regroup import regroup_frame
 from draftmark.sql.execution.result_cells import convert_interval
+from draftmark.sql.execution.results import SelectResult, build_table, convert_outputs
 from draftmark.sql.execution.row_sources import Recording, RecordingSource, ReplayedSource, RowSource
+from draftmark.sql.execution.single_scan import find_single_scan
 from draftmark.sql.execution.windows import append_windows
 from draftmark.sql.expressions import (
     Call,
@@ -54,7 +55,6 @@ from draftmark.sql.expressions import (
     build_needs_exact_error,
     build_unsupported_error,
     find_calls,
-    walk_expression,
 )
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.filters import (
@@ -65,7 +65,7 @@ from draftmark.sql.planning.filters import (
     list_occupied_days,
 )
 from draftmark.sql.planning.fixed_point import encode_sortable
-from draftmark.sql.planning.grouping import KeyCase, merge_key_case
+from draftmark.sql.planning.grouping import merge_key_case
 from draftmark.sql.planning.lookups import resolve_subqueries
 from draftmark.sql.planning.plan import (
     MAX_JOINED_ROW_COUNT,
@@ -85,53 +85,7 @@ from draftmark.sql.planning.plan import (
 from draftmark.sql.planning.predicate_algebra import NO_ROWS
 from draftmark.table_sizes import combine_column
 
-_COUNT_ROWS = Measure("count")
 _MIN_SHARE_REDUCTION = 2  # Wider intervals add contenders, so a smaller change of the miss rate repeats no query.
-
-
-@dataclass(frozen=True)
-class SelectResult:
-    """`max_relative_error` is the largest relative error of a cell in `table`, or of a selection in any stage."""
-
-    table: pa.Table
-    max_relative_error: float
-    selection_error: float  # The same for the selections alone.
-    group_ids: list[str] | None
-    # By the index of a _low column: the numbers that the intervals decide, and that have width only for lack of proof.
-    decided_masks: dict[int, np.ndarray]
-
-
-def _build_empty_estimates(aggregation: Aggregation) -> GroupEstimates:
-    group_count = 0 if aggregation.group_keys else 1
-    values = [[0 if measure.function.startswith("count") else None] * group_count for measure in aggregation.measures]
-    measures = tuple(build_exact_interval(pa.array(value)) for value in values)
-    return GroupEstimates((pa.array([]),) * len(aggregation.group_keys), measures, group_count)
-
-
-def _evaluate_key(case: KeyCase, aggregation: Aggregation, estimates: GroupEstimates) -> Interval:
-    if case.key is None:
-        return evaluate_expression(case.value, Frame([], estimates.group_count))
-    label_type = next(node.type for node in walk_expression(case.value) if type(node) is Slot)
-    labels = conform_array(estimates.keys[aggregation.group_keys.index(case.key)], label_type)
-    return evaluate_expression(case.value, Frame([build_exact_interval(labels)], estimates.group_count))
-
-
-def _build_frame(
-    scan: AggregateScan, cases: tuple[KeyCase, ...], aggregation: Aggregation, estimates: GroupEstimates
-) -> Frame:
-    keys = [_evaluate_key(case, aggregation, estimates) for case in cases]
-    measures = list(map(conform_interval, estimates.measures, scan.measure_types))
-    if not cases:
-        return Frame(measures, estimates.group_count)
-    has_rows = None if estimates.may_be_empty is None else ~estimates.may_be_empty
-    if _COUNT_ROWS not in aggregation.measures:
-        return Frame([*keys, *measures], estimates.group_count, None, has_rows, has_rows)
-    counts = measures[aggregation.measures.index(_COUNT_ROWS)]
-    has_rows = fill_mask(has_rows, estimates.group_count) & (convert_to_numpy(counts.low) > 0)
-    frame = Frame([*keys, *measures], estimates.group_count, convert_to_numpy(counts.estimate) > 0, has_rows, has_rows)
-    if not aggregation.group_keys and counts.high[0].as_py() == 0:  # A constant key forms a group only if it has rows.
-        return frame.take_rows(np.arange(0), frozenset(range(len(frame.columns))))
-    return frame
 
 
 def _mark_possible_nulls(frame: Frame, key_count: int) -> Frame:
@@ -257,7 +211,7 @@ class _Executor:
         self, rows: TableRows, aggregation: Aggregation, select_groups: GroupSelector, is_empty: bool
     ) -> GroupEstimates:
         if is_empty or aggregation.predicate == NO_ROWS:
-            return _build_empty_estimates(aggregation)
+            return build_empty_estimates(aggregation)
         if self._miss_rate_share < 1:
             aggregation = msgspec.structs.replace(aggregation, miss_rate_share=self._miss_rate_share)
         self.aggregation_count += 1
@@ -277,7 +231,7 @@ class _Executor:
         predicate = compiler.compile_condition(prerequisites.resolve_expression(scan.rows.condition))
         for case in chain.from_iterable(scan.resolve_key_cases(prerequisites)):
             if case.mapping and case.key:
-                groups = await self._list_groups(scan.rows, Aggregation(predicate, (case.key,), (_COUNT_ROWS,)))
+                groups = await self._list_groups(scan.rows, Aggregation(predicate, (case.key,), (COUNT_ROWS,)))
                 prerequisites.merged_cases[case] = merge_key_case(case, groups.keys[0])
 
     async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
@@ -305,14 +259,14 @@ class _Executor:
         aggregations = scan.static_aggregations if prerequisites is None else scan.compile_aggregations(prerequisites)
         requests = [aggregation.mark_existence_tests() if cases else aggregation for cases, aggregation in aggregations]
         if len(aggregations) == 1:
-            selector = GroupSelector(stage, partial(_build_frame, scan, *aggregations[0]), keeps_possible_rows)
+            selector = GroupSelector(stage, partial(build_group_frame, scan, *aggregations[0]), keeps_possible_rows)
             return selector.project_groups(await self._aggregate(scan.rows, requests[0], selector, is_empty))
         # Which groups of one aggregation are listed depends on the other aggregations.
         measure_slots = tuple(Slot(*item) for item in enumerate(scan.measure_types, len(scan.key_cases)))
         frames, group_count = [], 0
         for (cases, aggregation), request in zip(aggregations, requests, strict=True):
             check_budget()
-            build_frame = partial(_build_frame, scan, cases, aggregation)
+            build_frame = partial(build_group_frame, scan, cases, aggregation)
             selector = GroupSelector(Stage(scan, measure_slots), build_frame, keeps_possible_rows)
             frames.append(build_frame(await self._aggregate(scan.rows, request, selector, is_empty)))
             group_count += frames[-1].row_count
@@ -342,15 +296,6 @@ class _Executor:
 
 def _get_column_index(plan: SelectPlan, output_index: int) -> int:
     return output_index + 2 * sum(plan.has_bounds[:output_index])
-
-
-def _convert_output(plan: SelectPlan, frame: Frame, index: int) -> list[pa.Array]:
-    """Return the result's columns for the output at `index`."""
-    column, sql_type = frame.columns[index], plan.stage.outputs[index].type
-    result_type = plan.output_schema.field(_get_column_index(plan, index)).type
-    if plan.has_bounds[index]:
-        return convert_interval(column, sql_type, result_type, plan.stage.is_sum(index))
-    return convert_to_result([column.estimate], sql_type, result_type)
 
 
 async def _replay_stage(stage: Stage, recording: Recording, uses_limits: bool) -> Frame:
@@ -399,7 +344,8 @@ async def _withdraw_unproven_claims(
     max_error, decided_masks = np.inf if is_marked.any() else 0.0, {}
     for index in np.flatnonzero(plan.has_bounds).tolist():
         check_budget()
-        hard_cells = _convert_output(plan, limits, index)
+        sql_type, result_type, _, is_sum = plan.output_formats[index]
+        hard_cells = convert_interval(limits.columns[index], sql_type, result_type, is_sum)
         if cells := widen_unproven_cells(outputs[index], hard_cells, limits.columns[index], is_marked):
             if is_number_type(cells[0].type):
                 is_decided = find_claimed_cells(outputs[index]) & ~is_marked
@@ -444,9 +390,7 @@ class ResolvedExport:
 
     def project_rows(self, rows: pa.Table) -> pa.Table:
         frame = project_rows(Stage(self.scan, self.stage.outputs), _load_rows(self.scan, rows), False).frame
-        arrays, schema = [], self.plan.result_schema
-        for index in range(len(frame.columns)):
-            arrays += _convert_output(self.plan, frame, index)
+        arrays, schema = list(chain.from_iterable(convert_outputs(self.plan, frame))), self.plan.result_schema
         for values, field in zip(arrays, schema, strict=True):
             if values.type != field.type:  # The client already has the types.
                 raise build_invalid_error(f'a value of column "{field.name}" is out of the range of {field.type}')
@@ -462,9 +406,11 @@ async def resolve_export(plan: SelectPlan, source: RowSource) -> ResolvedExport:
 
 async def execute_select(plan: SelectPlan, source: RowSource, max_absolute_error: float = 0.0) -> SelectResult:
     """A cell with a half-width of at most `max_absolute_error` counts as having no relative error."""
+    if scan := find_single_scan(plan):
+        return scan.build_result(await source.aggregate(scan.aggregation, scan.selector), max_absolute_error)
     projection, recording, selection_error = await _run_root_stage(plan.stage, source)
     frame, has_rows = projection.frame, projection.frame.has_rows
-    outputs = [_convert_output(plan, frame, index) for index in range(len(frame.columns))]
+    outputs = convert_outputs(plan, frame)
     max_relative_error = np.maximum(projection.compute_max_error(max_absolute_error), selection_error)
     decided_masks: dict[int, np.ndarray] = {}
     if not recording.has_certain_bounds and _needs_proof(plan, outputs):
@@ -477,13 +423,6 @@ async def execute_select(plan: SelectPlan, source: RowSource, max_absolute_error
                 raise
             raise build_needs_exact_error(f"the hard limits of the estimates give an error ({error.message})") from None
         max_relative_error = np.maximum(max_relative_error, max_cell_error)
-    arrays = [values for cells in outputs for values in cells]
-    if plan.stage.is_grouped:
-        bits = np.packbits(~fill_mask(has_rows, frame.row_count), bitorder="little")
-        arrays.append(pa.Array.from_buffers(pa.bool_(), frame.row_count, [None, pa.py_buffer(bits)]))
-    schema = plan.result_schema
-    if any(pa.types.is_decimal(values.type) for values in arrays):
-        schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
     group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
-    table = pa.Table.from_arrays(arrays, schema=schema)
+    table = build_table(plan, outputs, has_rows, frame.row_count)
     return SelectResult(table, float(max_relative_error), float(selection_error), group_ids, decided_masks)

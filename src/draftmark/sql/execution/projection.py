@@ -1,7 +1,7 @@
 """Application of one stage to the rows of its source, and the errors of the result."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -10,10 +10,11 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval
 from draftmark.sql.evaluation.evaluator import check_concatenation_bytes, evaluate_expression
 from draftmark.sql.evaluation.frames import Frame, fill_mask, is_exact_interval
+from draftmark.sql.execution.cell_errors import compute_relative_errors, raise_row_errors
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.contenders import compute_selection_errors
 from draftmark.sql.execution.group_ids import assign_group_ids
-from draftmark.sql.execution.precision import ErrorTarget, compute_relative_errors
+from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.selection import Selection, select_rows
 from draftmark.sql.execution.visible_errors import classify_cells
 from draftmark.sql.expressions import build_needs_exact_error
@@ -32,45 +33,45 @@ def compute_miss_rate_share(contender_ratio: float) -> float:
     return min(_MAX_CONTENDER_RATIO / contender_ratio, 1.0)
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Projection:
     """`frame` has the outputs of the source's rows at `indices`. `selection_errors` has a value for each source row."""
 
     stage: Stage
     frame: Frame
-    indices: np.ndarray
     selection_errors: np.ndarray | None
     selection: Selection
-    _row_errors: dict[float, np.ndarray] = field(default_factory=dict, compare=False)  # By max_absolute_error.
+    _row_errors: tuple[float, np.ndarray, float] | None = None  # A max_absolute_error, the errors and their maximum.
+
+    @property
+    def indices(self) -> np.ndarray:
+        return np.arange(self.frame.row_count) if self.selection.indices is None else self.selection.indices
 
     def _list_estimated_columns(self) -> list[tuple[Interval, bool]]:
         """Return each column that has a width, and whether any width counts as infinite."""
-        pairs = zip(self.frame.columns, self.stage.outputs, strict=True)
-        return [
-            (column, not self.stage.has_relative_error(output))
-            for column, output in pairs
-            if not is_exact_interval(column)
-        ]
+        pairs = zip(self.frame.columns, self.stage.has_relative_errors, strict=True)
+        return [(column, not is_relative) for column, is_relative in pairs if not is_exact_interval(column)]
 
-    def compute_row_errors(self, max_absolute_error: float) -> np.ndarray:
-        """Return the largest relative error in each row of `frame`. It is infinite for a group that may be empty."""
-        if max_absolute_error not in self._row_errors:
-            frame = self.frame
-            errors = np.zeros(frame.row_count) if frame.has_rows is None else np.where(frame.has_rows, 0.0, np.inf)
+    def _compute_cell_errors(self, max_absolute_error: float) -> tuple[np.ndarray, float]:
+        """Return the largest relative error of a cell in each row of `frame`, and in all."""
+        if self._row_errors is None or self._row_errors[0] != max_absolute_error:
+            errors, max_error = np.zeros(self.frame.row_count), 0.0
             for column, requires_exact in self._list_estimated_columns():
-                np.maximum(errors, compute_relative_errors(column, requires_exact, max_absolute_error), out=errors)
-            self._row_errors[max_absolute_error] = errors
-        return self._row_errors[max_absolute_error]
+                max_error = raise_row_errors(column, requires_exact, max_absolute_error, errors)
+            self._row_errors = max_absolute_error, errors, max_error
+        return self._row_errors[1:]
 
     def compute_max_error(self, max_absolute_error: float) -> float:
-        if self.frame.has_rows is not None and not self.frame.has_rows.all():
-            return np.inf  # Spares most large results the cost of `compute_row_errors`.
-        return float(self.compute_row_errors(max_absolute_error).max(initial=0.0))
+        """The error of a group that may be empty is infinite."""
+        if self.frame.has_rows is not None and np.count_nonzero(self.frame.has_rows) < self.frame.row_count:
+            return np.inf
+        return self._compute_cell_errors(max_absolute_error)[1]
 
     def find_wide_rows(self, target: ErrorTarget) -> np.ndarray:
         """Return the mask of the rows of `frame` that miss `target`."""
         if not target.is_visible_only:
-            return self.compute_row_errors(target.max_absolute_error) > target.max_error
+            is_wide = self._compute_cell_errors(target.max_absolute_error)[0] > target.max_error
+            return is_wide if self.frame.has_rows is None else is_wide | ~self.frame.has_rows
         is_wide = np.zeros(self.frame.row_count, np.bool_)
         may_be_empty = ~fill_mask(self.frame.has_rows, self.frame.row_count)
         for column, requires_exact in self._list_estimated_columns():
@@ -115,20 +116,19 @@ class Projection:
 def _evaluate_outputs(stage: Stage, frame: Frame) -> Frame:
     check_cell_count(frame.row_count, len(stage.outputs))
     check_concatenation_bytes(stage.outputs, frame)
-    return replace(frame, columns=[evaluate_expression(output, frame) for output in stage.outputs])
+    columns = [evaluate_expression(output, frame) for output in stage.outputs]
+    return Frame(columns, frame.row_count, *frame.masks, frame.group_ids)
 
 
 def project_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Projection:
     if stage.assigns_group_ids:
         frame = assign_group_ids(stage, frame)
     selection = select_rows(stage, frame, keeps_possible_rows)
-    frame, indices = selection.frame, selection.indices
-    if indices is None:
-        indices = np.arange(frame.row_count)
-    else:
-        frame = frame.take_rows(indices, stage.output_slot_indices)
+    if selection.indices is None:
+        return Projection(stage, _evaluate_outputs(stage, selection.frame), None, selection)
+    frame = selection.frame.take_rows(selection.indices, stage.output_slot_indices, are_distinct=True)
     errors = compute_selection_errors(stage, selection, keeps_possible_rows)
-    return Projection(stage, _evaluate_outputs(stage, frame), indices, errors, selection)
+    return Projection(stage, _evaluate_outputs(stage, frame), errors, selection)
 
 
 class GroupSelector:

@@ -10,6 +10,8 @@ import pyarrow.compute as pc
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import get_null_mask
 from draftmark.sql.evaluation.frame_types import convert_to_result
+from draftmark.sql.execution.cell_errors import is_native_interval, locate_interval
+from draftmark.sql.execution.cell_kernels import has_misleading_cell
 from draftmark.sql.execution.precision import is_number_type
 from draftmark.sql.expressions import SqlType
 
@@ -29,9 +31,17 @@ def convert_interval(interval: Interval, sql_type: SqlType, result_type: pa.Data
     Zero width reads as exact, so a value that may be NULL instead loses such bounds, unless it `is_sum`. Three NULLs
     read as a certain NULL, so an unbounded value without an estimate gets the limits of its type.
     """
-    estimate, *bounds = convert_to_result([interval.estimate, interval.low, interval.high], sql_type, result_type)
-    if interval.may_be_null is None or not interval.may_be_null.any():
-        return [estimate, *bounds]
+    cells = convert_to_result([interval.estimate, interval.low, interval.high], sql_type, result_type)
+    if interval.may_be_null is None:
+        return cells
+    estimate, *bounds = cells
+    converted = Interval(estimate, bounds[0], bounds[1], interval.may_be_null)
+    if not (
+        has_misleading_cell(*locate_interval(converted), is_sum)
+        if is_native_interval(converted)
+        else interval.may_be_null.any()
+    ):
+        return cells
     is_null = get_null_mask(estimate)
     is_unknown = interval.may_be_null & is_null & np.logical_and(*map(get_null_mask, bounds))
     if is_unknown.any() and is_number_type(estimate.type):

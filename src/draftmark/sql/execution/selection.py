@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_expression
 from draftmark.sql.evaluation.frames import Frame, fill_mask
 from draftmark.sql.execution.precision import NATIVE_NUMBER_TYPES
@@ -38,18 +38,25 @@ def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _Sor
 def _presort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> tuple[np.ndarray, bool]:
     """Sort by a numeric first column, keeping a superset of the first `row_count` rows. Also say if that is final."""
     values, is_descending = columns[0]
-    if values.null_count or values.type not in NATIVE_NUMBER_TYPES:
+    if values.type not in NATIVE_NUMBER_TYPES:
         return indices, False
+    if values.null_count:  # NULLs are last in the first column, so they matter only if the numbers are too few.
+        if len(valid_indices := indices[~get_null_mask(values)[indices]]) < row_count:
+            return indices, False
+        indices = valid_indices
     numbers = convert_to_numpy(values)
     numbers = numbers if len(indices) == len(numbers) else numbers[indices]
     if 0 < 4 * row_count < len(indices):
         rank = len(numbers) - row_count if is_descending else row_count - 1
         threshold = np.partition(numbers, rank)[rank]
-        is_kept = numbers >= threshold if is_descending else numbers <= threshold
-        indices, numbers = indices[is_kept], numbers[is_kept]
+        kept = (numbers >= threshold if is_descending else numbers <= threshold).nonzero()[0]
+        indices, numbers = indices[kept], numbers[kept]
     order = numbers.argsort()[:: -1 if is_descending else 1]
-    numbers = numbers[order]
-    return (indices, False) if (numbers[1:] == numbers[:-1]).any() and len(columns) > 1 else (indices[order], True)
+    if len(columns) > 1 or values.null_count:
+        numbers = numbers[order]
+        if (numbers[1:] == numbers[:-1]).any():
+            return indices, False
+    return indices[order], True
 
 
 def _sort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np.ndarray:
@@ -78,10 +85,10 @@ def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
     """Return the rows that OFFSET skips, then those that LIMIT keeps."""
     end = frame.row_count if stage.limit is None else stage.offset + stage.limit
     columns = _evaluate_sort_columns(stage.sort_keys, frame)
-    indices = np.arange(frame.row_count)
-    if end < frame.row_count and frame.is_likely is not None and not frame.is_likely.all():
-        # A group that is probably empty is selected only if the others do not fill the limit.
-        indices = np.flatnonzero(frame.is_likely)
+    if end >= frame.row_count or frame.is_likely is None:
+        indices = np.arange(frame.row_count)
+    else:  # A group that is probably empty is selected only if the others do not fill the limit.
+        indices = frame.is_likely.nonzero()[0]
         if len(indices) < end:
             indices = np.union1d(indices, _sort_rows(columns, np.flatnonzero(~frame.is_likely), end - len(indices)))
     return _sort_rows(columns, indices, end)

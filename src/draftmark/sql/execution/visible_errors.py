@@ -6,22 +6,23 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.sql.aggregation import Interval
-from draftmark.sql.arrays import get_null_mask
-from draftmark.sql.execution.precision import ErrorTarget, compute_half_widths, convert_to_floats, is_number_type
+from draftmark.sql.execution.cell_errors import convert_to_native, locate_interval
+from draftmark.sql.execution.cell_kernels import mark_visible_errors
+from draftmark.sql.execution.precision import ErrorTarget, is_number_type
 from draftmark.sql.planning.plan import find_may_be_empty_index
+from draftmark.table_sizes import combine_column
 
 
 def classify_cells(interval: Interval, target: ErrorTarget, requires_exact: bool) -> tuple[np.ndarray, np.ndarray]:
     """Return the masks of the cells that are visibly wide, and of those that look like a group without rows."""
-    is_blank, limit = get_null_mask(interval.estimate), 0.0
-    if is_number_type(interval.estimate.type) and not requires_exact:
-        scale = np.fmax.reduce(np.abs(convert_to_floats(interval.estimate)), initial=0.0)
-        limit = max(target.max_error * scale if scale else 0.0, target.max_absolute_error)
-        is_blank = is_blank | (
-            (convert_to_floats(interval.low) <= limit) & (convert_to_floats(interval.high) >= -limit)
-        )
-    half_widths = compute_half_widths(interval, requires_exact)
-    return (half_widths > limit) | np.isinf(half_widths), is_blank
+    has_magnitude = not requires_exact and is_number_type(interval.estimate.type)
+    native, (is_wide, is_blank) = (
+        convert_to_native(interval, requires_exact),
+        np.empty((2, len(interval.low)), np.bool_),
+    )
+    limits = float(target.max_error), float(target.max_absolute_error)
+    mark_visible_errors(locate_interval(native)[0], has_magnitude, *limits, is_wide, is_blank)
+    return is_wide, is_blank
 
 
 def describe_visible_error(
@@ -35,7 +36,7 @@ def describe_visible_error(
     flag_index = find_may_be_empty_index(table.schema)
     may_be_empty = np.False_ if flag_index is None else table.column(flag_index).to_numpy()
     for index in bound_indices[::2]:
-        estimate, low, high = (table.column(index + offset).combine_chunks() for offset in (-1, 0, 1))
+        estimate, low, high = (combine_column(table.column(index + offset)) for offset in (-1, 0, 1))
         is_wide, is_blank = classify_cells(Interval(estimate, low, high), target, requires_exact=False)
         may_be_empty = may_be_empty & ~is_blank
         if (is_wide := is_wide & ~decided_masks.get(index, np.False_)).any():

@@ -5,13 +5,13 @@ It builds the same syntax tree as the general parser, several times faster, and 
 
 import re
 from collections.abc import Iterable
+from decimal import Decimal
 from functools import lru_cache
 from typing import NamedTuple
 
 from sqlglot.tokens import TokenType
 
 from draftmark.column_types import TYPE_DESCRIPTIONS
-from draftmark.sql.binding.literals import parse_number
 from draftmark.sql.expressions import SqlType
 from draftmark.sql.parsing.syntax import Literal, Name, Node, Operation
 from draftmark.sql.parsing.tokens import DIALECT, fold_identifier
@@ -97,7 +97,7 @@ def _convert_list(text: str) -> Iterable[Node]:
 
 def _convert_literal(text: str) -> Node:
     if "'" not in text:
-        number = Literal(parse_number(text.removeprefix("-")))
+        number = Literal((Decimal if "." in text else int)(text.removeprefix("-")))
         return Operation("negate", (number,)) if text[0] == "-" else number
     prefix, string, suffix = text.split("'")
     type_name = (prefix[:-1] or suffix[2:]).upper()

@@ -5,13 +5,15 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
 from math import prod
-from typing import Literal, TypeAlias, TypeVar
+from typing import Literal, NamedTuple, TypeAlias, TypeVar
 
+import msgspec
 import pyarrow as pa
 
-from draftmark.sql.aggregation import Aggregation, Measure, TimeBucketKey, TopGroups
+from draftmark.sql.aggregation import Aggregation, Measure, Predicate, TimeBucketKey, TopGroups
 from draftmark.sql.binding.operators import build_and
 from draftmark.sql.binding.window_functions import RANKING_NAMES
+from draftmark.sql.evaluation.frame_types import get_result_type
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.expressions import (
     FRACTIONAL_TYPES,
@@ -28,15 +30,15 @@ from draftmark.sql.expressions import (
     walk_expression,
 )
 from draftmark.sql.parsing.tokens import check_limit
-from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from draftmark.sql.planning.filters import FilterCompiler, Prerequisites, list_calendar_columns
 from draftmark.sql.planning.grouping import KeyCase, plan_key_cases
 from draftmark.sql.planning.measures import MeasureRequest
-from draftmark.sql.planning.predicate_algebra import ALL_ROWS, NO_ROWS
+from draftmark.sql.planning.predicate_algebra import ALL_ROWS, NO_ROWS, combine_predicates
 from draftmark.sql.planning.preimages import MAX_DAY_COUNTS
 from draftmark.sql.planning.rewrites import MAX_BRANCH_COUNT
 from draftmark.sql.time_zones import DAY_US
 
-_PlanT = TypeVar("_PlanT", "Stage", "SelectPlan")
+_PlanT = TypeVar("_PlanT", "AggregateScan", "Stage", "SelectPlan")
 
 MAX_JOINED_ROW_COUNT = 1_000_000
 # The metadata tells this column from an output of the same name.
@@ -45,11 +47,12 @@ MAY_BE_EMPTY_FIELD = pa.field("may_be_empty", pa.bool_(), metadata={b"draftmark"
 
 @dataclass(frozen=True)
 class TableRows:
-    """The rows of a table that satisfy `condition`. `table_name` is None for the query's main table."""
+    """The rows of a table that satisfy `condition` and `predicate`. `table_name` is None for the query's main table."""
 
     condition: Expression = TRUE
     table_name: str | None = None
     has_subqueries: bool = False  # Whether an expression on these rows may read one.
+    predicate: Predicate = ALL_ROWS  # Only in an AggregateScan.
 
 
 def _compile_measure(request: MeasureRequest, compiler: FilterCompiler, prerequisites: Prerequisites) -> Measure:
@@ -81,6 +84,12 @@ class AggregateScan:
         # These run as they are if the scan has no prerequisites. Otherwise, compiling them validates the filters.
         self.static_aggregations = self.compile_aggregations(Prerequisites(is_validation=True))
 
+    @cached_property
+    def has_prerequisites(self) -> bool:
+        """Whether its aggregations depend on the results of other queries."""
+        has_mapping = any(case.mapping for cases in self.key_cases for case in cases)
+        return has_mapping or self.rows.has_subqueries or bool(list_calendar_columns(self.list_conditions()))
+
     def resolve_key_cases(self, prerequisites: Prerequisites) -> tuple[tuple[KeyCase, ...], ...]:
         if not prerequisites.tables:
             return self.key_cases
@@ -104,6 +113,8 @@ class AggregateScan:
         for cases in product(*key_cases):
             conditions = [case.condition for case in cases if case.condition is not TRUE]
             predicate = compiler.compile_condition(build_and(condition, *conditions) if conditions else condition)
+            if self.rows.predicate is not ALL_ROWS:
+                predicate = combine_predicates((self.rows.predicate, predicate), is_conjunction=True)
             keys = tuple(dict.fromkeys(case.key for case in cases if case.key is not None))
             aggregation = Aggregation(predicate, keys, measures, self.top_groups, is_selected=self.is_selected)
             aggregations.append((cases, aggregation))
@@ -303,6 +314,16 @@ class Stage:
         return bool(measures) and expression.type not in TIME_TYPES and not any(item.is_discrete for item in measures)
 
     @cached_property
+    def has_relative_errors(self) -> tuple[bool, ...]:
+        return tuple(map(self.has_relative_error, self.outputs))
+
+    @cached_property
+    def evaluates_only_slots(self) -> bool:
+        """Whether its cost is at most that of sorting its source."""
+        expressions = (*self.outputs, *(key.expression for key in self.sort_keys))
+        return self.condition == TRUE and all(type(expression) is Slot for expression in expressions)
+
+    @cached_property
     def output_measures(self) -> list[frozenset[MeasureId]]:
         """The measures on which each output's bounds depend. Keys depend on none."""
         return [collect_measures(output, self.source) for output in self.outputs]
@@ -349,16 +370,23 @@ def collect_slot_indices(expressions: Iterable[Expression]) -> frozenset[int]:
     return frozenset(node.index for item in expressions for node in walk_expression(item) if type(node) is Slot)
 
 
-def _copy_with_properties(value: _PlanT, property_names: tuple[str, ...], **changes: object) -> _PlanT:
-    """Like `replace`, but keep the cached properties `property_names`, which must not depend on `changes`."""
+def _copy_with_properties(value: _PlanT, **changes: object) -> _PlanT:
+    """Like `replace`, but keep the cached properties, which must not depend on `changes`."""
     copy = object.__new__(type(value))
-    vars(copy).update({name: getattr(value, name) for name in (*value.__match_args__, *property_names)}, **changes)
+    object.__setattr__(copy, "__dict__", value.__dict__ | changes)
     return copy
 
 
 def find_may_be_empty_index(result_schema: pa.Schema) -> int | None:
     index = len(result_schema) - 1
     return index if index >= 0 and result_schema.field(index).equals(MAY_BE_EMPTY_FIELD, check_metadata=True) else None
+
+
+class OutputFormat(NamedTuple):
+    sql_type: SqlType
+    result_type: pa.DataType
+    has_bounds: bool
+    is_sum: bool
 
 
 @dataclass(frozen=True)
@@ -380,16 +408,42 @@ class SelectPlan:
     def result_schema(self) -> pa.Schema:
         return self.output_schema.append(MAY_BE_EMPTY_FIELD) if self.stage.is_grouped else self.output_schema
 
+    @cached_property
+    def output_formats(self) -> list[OutputFormat]:
+        stage = self.stage
+        return [
+            OutputFormat(output.type, get_result_type(output), has_bounds, has_bounds and stage.is_sum(index))
+            for index, (output, has_bounds) in enumerate(zip(stage.outputs, self.has_bounds, strict=True))
+        ]
+
+    @cached_property
+    def _shared_stage(self) -> Stage:
+        """`stage`, after computing the properties of both that the plans of one template share."""
+        stage = self.stage
+        _ = self.result_schema, stage.output_slot_indices, stage.hidden_sort_keys, stage.can_lose_width
+        _ = self.output_formats, stage.has_relative_errors, stage.evaluates_only_slots
+        return stage
+
     def replace_condition(self, condition: Expression) -> "SelectPlan":
         """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
         scan = self.stage.source
         assert isinstance(scan, AggregateScan)
         fields = scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups, scan.is_selected
-        scan = AggregateScan(TableRows(condition), *fields)
+        return self._replace_scan(AggregateScan(TableRows(condition), *fields))
+
+    def replace_predicate(self, predicate: Predicate) -> "SelectPlan":
+        """As `replace_condition`. The scan must have no prerequisites, and its keys no conditions."""
+        scan = self.stage.source
+        assert isinstance(scan, AggregateScan)
+        ((cases, aggregation),) = scan.static_aggregations
+        aggregations = [(cases, msgspec.structs.replace(aggregation, predicate=predicate))]
+        rows = TableRows(TRUE, None, False, predicate)
+        return self._replace_scan(_copy_with_properties(scan, rows=rows, static_aggregations=aggregations))
+
+    def _replace_scan(self, scan: AggregateScan) -> "SelectPlan":
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
-        property_names = ("output_slot_indices", "hidden_sort_keys", "can_lose_width")
-        stage = _copy_with_properties(self.stage, property_names, source=scan)
-        return _copy_with_properties(self, ("result_schema",), stage=stage, aggregations=aggregations)
+        stage = _copy_with_properties(self._shared_stage, source=scan)
+        return _copy_with_properties(self, stage=stage, aggregations=aggregations)
 
     def adjust_confidence(self, confidence: float) -> float:
         """Return the confidence that each measure needs for every output's interval to hold at `confidence`.

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import lru_cache, partial
+from typing import NamedTuple
 
 import pyarrow as pa
 
@@ -28,9 +29,10 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.parsing.query_syntax import MAX_QUERY_COUNT
 from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, InsertTarget, QueryTemplate, Select
-from draftmark.sql.parsing.syntax import Join, Literal, Query, Source
+from draftmark.sql.parsing.syntax import Join, Literal, Node, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.assignments import assign_outputs
+from draftmark.sql.planning.column_comparisons import ComparedColumn, compile_comparisons, list_compared_columns
 from draftmark.sql.planning.column_substitution import substitute_columns, substitute_condition
 from draftmark.sql.planning.distinct_subqueries import inline_distinct_subquery
 from draftmark.sql.planning.generated_rows import build_series_stage, build_values_stage, create_common_slot
@@ -272,20 +274,29 @@ def plan_select(
     is_exact: bool = False,
 ) -> SelectPlan:
     """Plan a query on the main table `schema`, which is None if it has no table. `is_exact` rules out the models."""
-    query, template, clock = statement.query, statement.template, Clock(now_us, normalize_time_zone(time_zone))
+    query, template, time_zone = statement.query, statement.template, normalize_time_zone(time_zone)
     if len(query.table_names) > (schema is not None) + len(other_schemas):
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f"not all of the tables {query.table_names} exist")
-    if template and schema and query.source and len(query.table_names) <= 1:
-        plan = _plan_template(template, schema, clock.time_zone, is_exact)
-        if plan is not None:
-            binder = Binder(build_table_scope(schema, query.source.alias), clock)
-            condition = binder.bind_condition(query.where, "WHERE")
-            return plan.replace_condition(substitute_condition(condition, schema, is_exact))
+    clock, has_one_table = Clock(now_us, time_zone), len(query.table_names) <= 1
+    if template and schema and has_one_table and (cached := _plan_template(template, schema, time_zone, is_exact)):
+        plan, alias, columns = cached
+        if columns and (predicate := compile_comparisons(query.where, columns)) is not None:
+            return plan.replace_predicate(predicate)
+        condition = Binder(build_table_scope(schema, alias), clock).bind_condition(query.where, "WHERE")
+        return plan.replace_condition(substitute_condition(condition, schema, is_exact))
     return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact, statement.target)
 
 
+class _TemplatePlan(NamedTuple):
+    plan: SelectPlan
+    alias: str
+    columns: dict[Node, ComparedColumn] | None  # None unless `plan` allows `replace_predicate`.
+
+
 @lru_cache(MAX_TEMPLATE_COUNT)
-def _plan_template(template: QueryTemplate, schema: TableSchema, time_zone: str, is_exact: bool) -> SelectPlan | None:
+def _plan_template(
+    template: QueryTemplate, schema: TableSchema, time_zone: str, is_exact: bool
+) -> _TemplatePlan | None:
     """Return the plan if it is small, aggregates the table directly and does not depend on the current time."""
     query = template.query
     if query.source is None or query.source.table_name is None or query.source.column_names or query.joins:
@@ -300,7 +311,11 @@ def _plan_template(template: QueryTemplate, schema: TableSchema, time_zone: str,
     expressions = [*stage.outputs, stage.condition, *(key.expression for key in stage.sort_keys)]
     expressions += [*scan.list_conditions(), *(case.value for cases in scan.key_cases for case in cases)]
     size = sum(expression.size if type(expression) is Call else 1 for expression in expressions)
-    return plan if size <= _MAX_TEMPLATE_PLAN_SIZE else None
+    if size > _MAX_TEMPLATE_PLAN_SIZE:
+        return None
+    alias = query.source.alias
+    is_plain = not scan.has_prerequisites and all(case.condition is TRUE for cases in scan.key_cases for case in cases)
+    return _TemplatePlan(plan, alias, list_compared_columns(schema, alias, time_zone) if is_plain else None)
 
 
 def _plan_query(

@@ -1,0 +1,217 @@
+"""The kernels that finish a result. They read Arrow's buffers by address, so one signature serves int64 and float64.
+
+Results are small and the processor's caches cold, so each distinct NumPy or Arrow function costs more than a pass.
+"""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numba import types
+from numba.extending import intrinsic, register_jitable
+
+from draftmark.kernel_cache import create_kernel_decorator
+
+# The address of the first value, that of the validity bitmap or 0, the bitmap's offset, and 1 for float64 or else 0.
+NumberBuffers = tuple[int, int, int, int]
+IntervalBuffers = tuple[NumberBuffers, NumberBuffers, NumberBuffers]  # Of the estimate and its bounds.
+
+NO_MASK = np.zeros(0, np.bool_)  # Stands for None, which would need another signature.
+NATIVE_TYPE_IDS = frozenset({pa.float64().id, pa.int64().id})
+
+_FLOAT_TYPE_ID = pa.float64().id
+_compile_kernel: Any = create_kernel_decorator(error_model="numpy", no_cfunc_wrapper=True, _nrt=False)
+_compile_helper: Any = register_jitable(forceinline=True, no_cfunc_wrapper=True, error_model="numpy", _nrt=False)
+_compile_intrinsic: Any = intrinsic
+
+
+def locate_numbers(values: pa.Array) -> NumberBuffers:
+    """`values` must be int64 or float64, and the caller must keep it alive."""
+    (validity, data), offset, type_id = values.buffers(), values.offset, values.type.id
+    assert type_id in NATIVE_TYPE_IDS
+    validity_address = validity.address if values.null_count else 0
+    return 0 if data is None else data.address + 8 * offset, validity_address, offset, int(type_id == _FLOAT_TYPE_ID)
+
+
+@_compile_intrinsic
+def _load_item(typing_context: Any, address: Any, index: Any, dtype: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointer = builder.inttoptr(arguments[0], context.get_value_type(signature.return_type).as_pointer())
+        return builder.load(builder.gep(pointer, [arguments[1]]), align=1)
+
+    return dtype.instance_type(types.int64, types.int64, dtype), generate_code
+
+
+@_compile_helper
+def _is_null(numbers: NumberBuffers, row: int) -> bool:
+    bit = numbers[2] + row
+    return numbers[1] != 0 and (_load_item(numbers[1], bit >> 3, np.uint8) >> (bit & 7)) & 1 == 0
+
+
+@_compile_helper
+def _load_number(numbers: NumberBuffers, row: int, null_value: float) -> float:
+    if _is_null(numbers, row):
+        return null_value
+    return _load_item(numbers[0], row, np.float64) if numbers[3] else float(_load_item(numbers[0], row, np.int64))
+
+
+@_compile_helper
+def _has_three_nulls(cells: IntervalBuffers, row: int) -> bool:
+    return _is_null(cells[0], row) and _is_null(cells[1], row) and _is_null(cells[2], row)
+
+
+@_compile_helper
+def _is_marked(mask: np.ndarray, row: int) -> bool:
+    return len(mask) != 0 and mask[row]
+
+
+@_compile_helper
+def _compute_half_width(cells: IntervalBuffers, row: int) -> float:
+    """An unbounded interval has an infinite half-width, and a value that is certainly NULL has none."""
+    half_width = (_load_number(cells[2], row, np.nan) - _load_number(cells[1], row, np.nan)) / 2
+    if abs(half_width) < np.inf:
+        return half_width
+    return 0.0 if _has_three_nulls(cells, row) else np.inf
+
+
+@_compile_kernel
+def mark_groups(
+    estimates: NumberBuffers, lows: NumberBuffers, may_be_empty: np.ndarray, is_likely: np.ndarray, has_rows: np.ndarray
+) -> None:
+    """Fill the masks of a Frame from the int64 estimates and lower bounds of COUNT(*)."""
+    for row in range(len(has_rows)):
+        is_likely[row] = _load_item(estimates[0], row, np.int64) > 0
+        has_rows[row] = _load_item(lows[0], row, np.int64) > 0
+    for row in range(len(may_be_empty)):
+        has_rows[row] &= ~may_be_empty[row]
+
+
+@_compile_kernel
+def pack_false_bits(mask: np.ndarray, bits: np.ndarray) -> None:
+    """Write the Arrow bitmap of the complement of the contiguous `mask` to the zeroed `bits`."""
+    word_count = len(mask) >> 3
+    for index in range(word_count):
+        word = _load_item(mask.ctypes.data, index, np.int64) ^ 0x0101010101010101
+        bits[index] = (word * 0x0102040810204080) >> 56
+    for row in range(8 * word_count, len(mask)):
+        bits[word_count] |= (not mask[row]) << (row & 7)
+
+
+@_compile_kernel
+def has_misleading_cell(cells: IntervalBuffers, may_be_null: np.ndarray, allows_equal_bounds: bool) -> bool:
+    """Return whether a cell in `may_be_null` has three NULLs, or may have a value with equal bounds."""
+    for row in range(len(may_be_null)):
+        if may_be_null[row]:
+            is_narrow = _load_number(cells[1], row, np.nan) == _load_number(cells[2], row, np.nan)
+            if _has_three_nulls(cells, row) or (is_narrow and not allows_equal_bounds and not _is_null(cells[0], row)):
+                return True
+    return False
+
+
+@_compile_kernel
+def raise_relative_errors(
+    cells: IntervalBuffers, may_be_null: np.ndarray, max_absolute_error: float, errors: np.ndarray
+) -> float:
+    """Raise each of `errors` to the relative error of its cell, and return the largest."""
+    max_error = 0.0
+    for row in range(len(errors)):
+        half_width, error = _compute_half_width(cells, row), errors[row]
+        if half_width == np.inf or _is_marked(may_be_null, row):
+            error = np.inf
+        elif _is_null(cells[0], row):
+            error = error if _has_three_nulls(cells, row) else np.inf
+        elif half_width > max_absolute_error:
+            ratio = half_width / abs(_load_number(cells[0], row, 0.0))
+            error = ratio if ratio > error else error
+        errors[row], max_error = error, max(max_error, error)
+    return max_error
+
+
+@_compile_kernel
+def mark_visible_errors(
+    cells: IntervalBuffers,
+    has_magnitude: bool,
+    max_error: float,
+    max_absolute_error: float,
+    is_wide: np.ndarray,
+    is_blank: np.ndarray,
+) -> None:
+    scale = limit = 0.0
+    if has_magnitude:
+        for row in range(len(is_wide)):
+            magnitude = abs(_load_number(cells[0], row, 0.0))
+            scale = magnitude if magnitude > scale else scale
+        limit = max(max_error * scale if scale else 0.0, max_absolute_error)
+    for row in range(len(is_wide)):
+        half_width = _compute_half_width(cells, row)
+        is_wide[row] = (half_width > limit) | (half_width == np.inf)
+        is_small = (_load_number(cells[1], row, np.nan) <= limit) & (_load_number(cells[2], row, np.nan) >= -limit)
+        is_blank[row] = _is_null(cells[0], row) | (has_magnitude & is_small)
+
+
+@_compile_helper
+def _is_always_null(cells: IntervalBuffers, may_be_null: np.ndarray, row: int) -> bool:
+    return _has_three_nulls(cells, row) and not _is_marked(may_be_null, row)
+
+
+@_compile_helper
+def _load_reach(cells: IntervalBuffers, may_be_null: np.ndarray, row: int, is_upward: bool) -> float:
+    """Return the upper bound, or else the negated lower bound. A value that is always NULL reaches nothing."""
+    if _is_always_null(cells, may_be_null, row):
+        return -np.inf
+    return _load_number(cells[2], row, np.inf) if is_upward else -_load_number(cells[1], row, -np.inf)
+
+
+@_compile_kernel
+def raise_rank_errors(
+    cells: IntervalBuffers,
+    may_be_null: np.ndarray,
+    ahead: np.ndarray,
+    behind: np.ndarray,
+    is_descending: bool,
+    is_nulls_first: bool,
+    is_relative: bool,
+    errors: np.ndarray,
+) -> None:
+    """Raise `errors` on both sides, where a row `behind` could sort before a row `ahead` by the key in `cells`."""
+    ahead_reach = behind_reach = -np.inf
+    for row in ahead:
+        ahead_reach = max(ahead_reach, _load_reach(cells, may_be_null, row, not is_descending))
+    for row in behind:
+        behind_reach = max(behind_reach, _load_reach(cells, may_be_null, row, is_descending))
+    min_magnitude, max_error = np.inf, 0.0
+    for row in ahead:
+        excess = behind_reach + _load_reach(cells, may_be_null, row, not is_descending)
+        if excess > 0:
+            magnitude = abs(_load_number(cells[0], row, 0.0))
+            error = excess / magnitude if is_relative else np.inf
+            errors[row], max_error = max(errors[row], error), max(max_error, error)
+            min_magnitude = min(min_magnitude, magnitude)
+    for row in behind:
+        excess = ahead_reach + _load_reach(cells, may_be_null, row, is_descending)
+        if excess > 0:
+            errors[row] = max(errors[row], min(excess / min_magnitude, max_error) if is_relative else np.inf)
+    # A NULL on the side where NULLs do not belong changes places with any value on the other side.
+    null_side, value_side = (ahead, behind) if is_nulls_first else (behind, ahead)
+    has_value = has_misplaced_null = False
+    for row in null_side:
+        if not _is_always_null(cells, may_be_null, row):
+            has_value = True
+            break
+    for row in value_side:
+        if has_value and (_is_null(cells[0], row) or _is_marked(may_be_null, row)):
+            errors[row], has_misplaced_null = np.inf, True
+    for row in null_side[: len(null_side) * has_misplaced_null]:
+        if _is_null(cells[0], row) and not _is_always_null(cells, may_be_null, row):
+            errors[row] = np.inf
+
+
+def compile_cell_kernels() -> None:
+    values, mask, errors, rows = pa.array([1]), np.ones(1, np.bool_), np.zeros(1), np.arange(1)
+    cells = (numbers := locate_numbers(values), numbers, numbers)
+    mark_groups(numbers, numbers, NO_MASK, mask, mask)
+    pack_false_bits(mask, np.zeros(1, np.uint8))
+    has_misleading_cell(cells, mask, False)
+    raise_relative_errors(cells, mask, 0.0, errors)
+    mark_visible_errors(cells, True, 0.0, 0.0, mask, mask)
+    raise_rank_errors(cells, mask, rows, rows, True, True, True, errors)
