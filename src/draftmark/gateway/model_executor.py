@@ -15,13 +15,14 @@ from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
-from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
+from draftmark.sql.aggregation import Aggregation, And, ExpressionCondition, GroupEstimates, Or
 from draftmark.sql.execution.model_aggregations import estimate_aggregation
 
 # Contention for the GIL doubles the CPU time of a short query in a thread; see journal/gateway-tail-latency.md.
 MAX_INLINE_COST_S = 0.025
 MAX_ORDINARY_COST_S = 0.1
 
+_ADDITIVE_FUNCTIONS = frozenset({"count", "sum", "avg"})
 _MAX_SHAPE_COUNT = 4096
 _MIN_INLINE_LIMIT_S = 0.015  # Costs vary severalfold with the time range, and a restart wastes the work done.
 _MAX_COST_RATIO = 4  # Of a query on the event loop to the earlier ones of its shape.
@@ -62,12 +63,7 @@ class ModelExecutor:
         find_max_cost_s: Callable[[], Awaitable[float]] | None = None,
     ) -> GroupEstimates:
         """Raise CpuLimitError if the work exceeds both MAX_ORDINARY_COST_S and the result of `find_max_cost_s`."""
-        work_class = (len(aggregation.measures) * (1 + _count_conditions(aggregation.predicate))).bit_length()
-        # A filter on a group column can make a query a hundred times cheaper than the others with its group keys.
-        filtered_keys = frozenset(collect_columns(aggregation.predicate).intersection(model_set.schema.group_columns))
-        is_additive = all(measure.function in ("count", "sum", "avg") for measure in aggregation.measures)
-        is_ranked = aggregation.top_groups is not None
-        shape = (table_id, hash(aggregation.group_keys), is_ranked, is_additive, work_class, filtered_keys)
+        shape = (table_id, *_describe_shape(aggregation, model_set.schema.group_columns))
         if len(self._costs_s) > _MAX_SHAPE_COUNT:
             self._costs_s.clear()
 
@@ -140,5 +136,24 @@ class ModelExecutor:
                 return run_query()
 
 
-def _count_conditions(predicate: Predicate) -> int:
-    return sum(map(_count_conditions, predicate.operands)) if isinstance(predicate, And | Or) else 1
+def _describe_shape(aggregation: Aggregation, group_columns: tuple[str, ...]) -> tuple[Hashable, ...]:
+    condition_count, filtered_keys, pending = 0, set(), [aggregation.predicate]
+    for predicate in pending:
+        if type(predicate) is And or type(predicate) is Or:
+            pending += predicate.operands
+            continue
+        condition_count += 1
+        # A filter on a group column can make a query a hundred times cheaper than the others with its group keys.
+        if type(predicate) is ExpressionCondition:
+            filtered_keys.update(collect_columns(predicate).intersection(group_columns))
+        elif predicate.column in group_columns:  # type: ignore[union-attr]
+            filtered_keys.add(predicate.column)  # type: ignore[union-attr]
+    work_class = (len(aggregation.measures) * (1 + condition_count)).bit_length()
+    is_additive = _ADDITIVE_FUNCTIONS.issuperset([measure.function for measure in aggregation.measures])
+    return (
+        hash(aggregation.group_keys),
+        aggregation.top_groups is None,
+        is_additive,
+        work_class,
+        frozenset(filtered_keys),
+    )

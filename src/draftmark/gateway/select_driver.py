@@ -25,7 +25,8 @@ from draftmark.table_sizes import MAX_SLICE_BYTES, measure_decoded_table, measur
 MAX_INLINE_GROUP_COUNT = 30_000
 MAX_INLINE_ARRAY_COST_S = 0.01
 
-_MAX_UNMETERED_CELL_COUNT = 120_000  # About a millisecond of work, and 3 MB.
+_MAX_UNMETERED_BYTES = 4 << 20
+_MAX_CELL_BYTES = 48  # An estimate and its bounds, as decimals.
 
 _SourceCall = Callable[[], Awaitable[Any]]
 
@@ -64,13 +65,8 @@ async def run_select(plan: SelectPlan, source: RowSource, max_absolute_error: fl
     if (scan := find_single_scan(plan)) is None:
         return await run_steps(partial(execute_select, plan, max_absolute_error=max_absolute_error), source)
     estimates = await source.aggregate(scan.aggregation, scan.selector)
-    cell_count = estimates.group_count * max(len(plan.stage.outputs), len(estimates.measures))
-    if (
-        plan.stage.evaluates_only_slots
-        and cell_count <= _MAX_UNMETERED_CELL_COUNT
-        and estimates.group_count <= MAX_INLINE_GROUP_COUNT
-    ):
-        return _check_result_size(scan.build_result(estimates, max_absolute_error))
+    if plan.stage.evaluates_only_slots and _is_small(estimates, len(plan.stage.outputs)):
+        return scan.build_result(estimates, max_absolute_error)
 
     def build_result() -> SelectResult:
         charge_bytes(_measure_input(estimates), "the groups or rows")
@@ -100,6 +96,16 @@ async def run_steps(execute: Callable[[RowSource], Coroutine[Any, Any, ResultT]]
                 inputs.append(await step())
 
 
+def _is_small(estimates: GroupEstimates, output_count: int) -> bool:
+    """Return whether copying columns of `estimates` to `output_count` outputs needs no limit on time or bytes."""
+    size_bytes = _MAX_CELL_BYTES * estimates.group_count
+    for values in (*estimates.keys, *[interval.estimate for interval in estimates.measures]):
+        if type(values) not in (pa.Int64Array, pa.DoubleArray):
+            size_bytes = max(size_bytes, 3 * values.get_total_buffer_size())
+    column_count = max(output_count, len(estimates.measures))
+    return estimates.group_count <= MAX_INLINE_GROUP_COUNT and size_bytes * column_count <= _MAX_UNMETERED_BYTES
+
+
 def _count_rows(value: GroupEstimates | Sized | None) -> int:
     return value.group_count if isinstance(value, GroupEstimates) else len(value or ())
 
@@ -126,6 +132,5 @@ def _advance_execution(execution: Coroutine[Any, Any, Any], value: object) -> An
 
 def _check_result_size(result: SelectResult) -> SelectResult:
     if result.table.get_total_buffer_size() * result.table.num_columns > MAX_SLICE_BYTES:
-        with ByteScope():
-            charge_bytes(measure_table(result.table), "the result")
+        charge_bytes(measure_table(result.table), "the result")
     return result

@@ -123,7 +123,9 @@ class ModelSource(_RefiningSource):
         return estimates
 
     def _choose_effort(self, select_groups: GroupSelector) -> Effort:
-        effort = FULL_EFFORT._replace(max_error=min(self.max_error, FULL_EFFORT.max_error))
+        effort = (
+            FULL_EFFORT if self.max_error >= FULL_EFFORT.max_error else FULL_EFFORT._replace(max_error=self.max_error)
+        )
         if self.needs_full_effort or self.job.is_background:
             return effort
         # A subquery would refuse the selection error of omitted contenders.

@@ -33,7 +33,7 @@ class Frame:
     group_ids: np.ndarray | None = None  # Only if the request asks for them.
 
     @property
-    def masks(self) -> tuple[np.ndarray | None, ...]:
+    def masks(self) -> tuple[np.ndarray | None, np.ndarray | None, np.ndarray | None, np.ndarray | None]:
         return self.is_likely, self.is_certain, self.has_rows, self.is_selected
 
     @property
@@ -84,9 +84,8 @@ def is_exact_interval(interval: Interval) -> bool:
 
 def take_interval(interval: Interval, indices: pa.Array, are_distinct: bool = False) -> Interval:
     parts = [interval.estimate] if is_exact_interval(interval) else [interval.estimate, interval.low, interval.high]
-    for part in (
-        () if are_distinct or not pa.types.is_string(parts[0].type) else parts
-    ):  # A repeated index copies a text.
+    may_copy_texts = not are_distinct and pa.types.is_string(parts[0].type)
+    for part in parts if may_copy_texts else ():  # Repeated indices make copies of a text.
         size_bytes = pc.sum(pc.binary_length(part).take(indices)).as_py() or 0
         charge_bytes(max(size_bytes - part.nbytes, 0), "the texts")
     parts = [pc.call_function("array_take", [part, indices]) for part in parts]

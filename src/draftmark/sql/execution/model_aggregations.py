@@ -155,6 +155,8 @@ def _split_by_labels(
 
 def estimate_aggregation(schema: TableSchema, aggregation: Aggregation, estimate: Estimator) -> GroupEstimates:
     """A group of a joined column is estimated as a filter on the join key, so no bounds have to be added."""
+    if not any(map(_is_derived, aggregation.measures)) and ComputedKey not in map(type, aggregation.group_keys):
+        return estimate(aggregation)
     if (share := aggregation.miss_rate_share) < 1:
         request = replace(aggregation, miss_rate_share=1.0)
         return estimate_aggregation(schema, request, lambda part: estimate(replace(part, miss_rate_share=share)))

@@ -1,5 +1,6 @@
 """Builds the result table of a query from the frame of its outermost stage."""
 
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -39,7 +40,7 @@ def convert_outputs(plan: SelectPlan, frame: Frame) -> list[list[pa.Array]]:
 def build_table(
     plan: SelectPlan, outputs: list[list[pa.Array]], has_rows: np.ndarray | None, row_count: int
 ) -> pa.Table:
-    arrays, schema = [values for cells in outputs for values in cells], plan.result_schema
+    arrays, schema = list(chain.from_iterable(outputs)), plan.result_schema
     if plan.stage.is_grouped:
         bits = np.zeros((row_count + 7) // 8, np.uint8)
         if has_rows is not None:
