@@ -1,20 +1,19 @@
 """ClickHouse, embedded through chdb: an exact table, a table with a sampling key, and hourly rollups."""
 
 import re
-from collections.abc import Callable
 from pathlib import Path
 
 import chdb.session
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.query import Aggregate, Query
 from draftmark.column_types import ColumnType
 from draftmark.schema import TableSchema
 
-SAMPLE_RATE = 0.01
 # SAMPLE reads only the granules with the lowest sampling keys, so the other rows are left out to save disk space.
-_STORED_SAMPLE_RATE = 2 * SAMPLE_RATE
+SAMPLE_RATES = (0.01, 0.1, 0.3)
 _INSERT_ROW_COUNT = 4_000_000
 # Only OPTIMIZE merges parts, so each row is rewritten once, and the replaced parts are deleted promptly.
 _MERGE_SETTINGS = (
@@ -47,14 +46,7 @@ class ClickHousePeer:
         text_names = [column.name for column in self._schema.columns if column.type is ColumnType.TEXT]
         texts = tuple(name for name in text_names if name not in (first, second))
         # Each useful set of dimensions, from the smallest rollup to the largest.
-        self._rollup_dimensions = [
-            texts,
-            (second,),
-            (first,),
-            (second, *texts),
-            (first, *texts),
-            (first, second, *texts),
-        ]
+        self._rollup_dimensions = [texts, (second,), (first,), (second, *texts), (first, *texts)]
 
     def close(self) -> None:
         self._session.close()
@@ -95,82 +87,89 @@ class ClickHousePeer:
         self.merge_parts()
 
         # SAMPLE reads whole granules, so an hour's sample must span several of them.
-        granule_row_count = min(8192, max(256, int(row_count * SAMPLE_RATE / 84 / 8)))
+        granule_row_count = min(8192, max(256, int(row_count * min(SAMPLE_RATES) / 84 / 8)))
         self._session.query(
             f"CREATE TABLE sampled {self._format_definition('sample_key UInt32')} ORDER BY ({hour}, sample_key) "
             f"SAMPLE BY sample_key SETTINGS index_granularity = {granule_row_count}, {_MERGE_SETTINGS}"
         )
         self._session.query(
             f"INSERT INTO sampled SELECT *, toUInt32(cityHash64({schema.time_column}, {schema.group_columns[0]})) "
-            f"AS sample_key FROM {schema.name} WHERE sample_key < {int(_STORED_SAMPLE_RATE * 2**32)}"
+            f"AS sample_key FROM {schema.name} WHERE sample_key < {int(max(SAMPLE_RATES) * 2**32) + 1}"
         )
         self._session.query("OPTIMIZE TABLE sampled FINAL")
         self._build_rollups()
 
     def _build_rollups(self) -> None:
-        """Aggregate one hour at a time, which bounds memory, and derive the smaller rollups from the largest."""
         schema = self._schema
-        hour = f"toStartOfHour({schema.time_column})"
-        measures = list_measures(schema)
-        totals = ", ".join(f"count({name}) AS count_{name}, sum({name}) AS sum_{name}" for name in measures)
-        sums = ", ".join(f"sum({total}_{name}) AS {total}_{name}" for name in measures for total in ("count", "sum"))
-        finest_names = ", ".join(self._rollup_dimensions[-1])
-        hours = self._execute_select(f"SELECT DISTINCT {hour} FROM {schema.name}").column(0).to_pylist()
-        for hour_index, hour_s in enumerate(hours):
+        totals = ", ".join(f"{sql} AS {name}" for name, sql in _list_totals(list_measures(schema)).items())
+        for index, dimensions in enumerate(self._rollup_dimensions):
+            names = ", ".join(dimensions)
             self._session.query(
-                f"CREATE OR REPLACE TABLE one_hour ENGINE = Memory AS SELECT {hour} AS hour_start, {finest_names}, "
-                f"count() AS row_count, {totals} FROM {schema.name} WHERE hour_start = {hour_s} GROUP BY ALL"
+                f"CREATE TABLE rollup_{index} ENGINE = MergeTree ORDER BY (hour_start, {names}) "
+                f"SETTINGS allow_nullable_key = 1, {_MERGE_SETTINGS} AS "
+                f"SELECT toStartOfHour({schema.time_column}) AS hour_start, {names}, {totals} FROM {schema.name} "
+                "GROUP BY ALL SETTINGS optimize_aggregation_in_order = 1"
             )
-            for index, dimensions in enumerate(self._rollup_dimensions):
-                # The pair rollup only serves drill-downs, so its key starts with the first group column.
-                is_pair = set(schema.group_columns) <= set(dimensions)
-                order = (schema.group_columns[0], "hour_start") if is_pair else ("hour_start", *dimensions)
-                create_table = (
-                    f"CREATE TABLE rollup_{index} ENGINE = MergeTree ORDER BY ({', '.join(order)}) "
-                    f"SETTINGS allow_nullable_key = 1, {_MERGE_SETTINGS} AS"
-                )
-                self._session.query(
-                    f"{f'INSERT INTO rollup_{index}' if hour_index else create_table} SELECT hour_start, "
-                    f"{', '.join(dimensions)}, sum(row_count) AS row_count, {sums} FROM one_hour GROUP BY ALL"
-                )
-        self._session.query("DROP TABLE one_hour")
-        for index in range(len(self._rollup_dimensions)):
             self._session.query(f"OPTIMIZE TABLE rollup_{index} FINAL")
 
     def query_exact(self, query: Query) -> pa.Table:
         return self._execute_select(query.sql)
 
-    def query_sample(self, query: Query) -> pa.Table:
-        def format_aggregate(aggregate: Aggregate) -> str:
-            scale = "" if aggregate.function == "avg" else f" / {SAMPLE_RATE}"
-            return f"{aggregate.function}({aggregate.column or '*'}){scale}"
-
-        return self._execute_select(_rewrite_query(query, f"sampled SAMPLE {SAMPLE_RATE}", format_aggregate))
-
-    def query_rollup(self, query: Query) -> pa.Table:
-        """`query` must have no numeric filter, and time bounds on whole hours."""
-
-        def format_aggregate(aggregate: Aggregate) -> str:
-            count = f"sum(count_{aggregate.column})" if aggregate.column else "sum(row_count)"
-            total = f"sum(sum_{aggregate.column})"
-            return {"count": count, "sum": total, "avg": f"{total} / {count}"}[aggregate.function]
-
+    def query_routed(self, sample_rate: float, query: Query) -> pa.Table:
+        """Answer as a tuned deployment would: exactly if the primary key prunes, else from a rollup or the sample."""
+        schema = self._schema
+        if query.query_class == "newest" or any(
+            condition.startswith(f"{schema.group_columns[0]} ") for condition in query.conditions
+        ):
+            return self.query_exact(query)
         words = set(re.findall(r"\w+", " ".join((*query.conditions, *query.group_by))))
-        used = words & set(self._rollup_dimensions[-1])
-        index = next(index for index, dimensions in enumerate(self._rollup_dimensions) if used <= set(dimensions))
-        sql = _rewrite_query(query, f"rollup_{index}", format_aggregate)
-        answer = self._execute_select(sql.replace(str(self._schema.time_column), "hour_start"))
-        if query.group_by and query.group_by[0].startswith("date_trunc('hour'"):  # DateTime arrives as uint32.
-            answer = answer.set_column(0, "key_0", answer["key_0"].cast(pa.int64()).cast(pa.timestamp("s")))
-        return answer
+        used_names = words & {column.name for column in schema.columns} - {schema.time_column}
+        indices = [index for index, dimensions in enumerate(self._rollup_dimensions) if used_names <= set(dimensions)]
+        if indices:
+            answer = self._execute_select(self._format_rollup_query(query, f"rollup_{indices[0]}", sample_rate))
+            if query.group_by and query.group_by[0].startswith("date_trunc") and answer["key_0"].type == pa.uint32():
+                return answer.set_column(0, "key_0", answer["key_0"].cast(pa.int64()).cast(pa.timestamp("s")))
+            return answer
+        sql = query.sql.replace(f" FROM {query.table}", f" FROM sampled SAMPLE {sample_rate}")
+        for aggregate in {each for each in query.aggregates if each.function != "avg"}:
+            sql = sql.replace(aggregate.sql, f"{aggregate.sql} / {sample_rate}")
+        return self._execute_select(sql)
+
+    def _format_rollup_query(self, query: Query, rollup_name: str, sample_rate: float) -> str:
+        """The rollup answers for the whole hours of the time range, and the sample for the rest."""
+        time_column, hour_conditions, filters = str(self._schema.time_column), [], []
+        for condition in query.conditions:
+            if match := re.fullmatch(rf"{time_column} (>=|<) (.*)", condition):
+                shift = " + INTERVAL 3599999999 MICROSECOND" * (match[1] == ">=")
+                hour_conditions.append(f"{time_column} {match[1]} toStartOfHour({match[2]}{shift})")
+            else:
+                filters.append(condition)
+        totals = _list_totals([each.column for each in query.aggregates if each.column])
+        rollup_query = replace(query, table=rollup_name, conditions=(*hour_conditions, *filters))
+        source = rollup_query.format_select([f"toFloat64(sum({name})) AS total_{name}" for name in totals])
+        source = source.replace(time_column, "hour_start")
+        if hour_conditions:
+            conditions = (*query.conditions, f"NOT ({' AND '.join(hour_conditions)})")
+            sample_query = replace(query, table=f"sampled SAMPLE {sample_rate}", conditions=conditions)
+            source += " UNION ALL " + sample_query.format_select([f"{sql} / {sample_rate}" for sql in totals.values()])
+        sql = replace(query, table="SOURCE", conditions=(), group_by=tuple(query.key_names)).sql
+        for aggregate in query.aggregates:
+            sql = sql.replace(aggregate.sql, _format_from_totals(aggregate))
+        return sql.replace("SOURCE", f"({source})")
 
     def _execute_select(self, sql: str) -> pa.Table:
         result = self._session.query(_TIMESTAMP_PATTERN.sub(r"toDateTime64(\1, 6, 'UTC')", sql), "ArrowStream")
         return pa.ipc.open_stream(result.bytes()).read_all()
 
 
-def _rewrite_query(query: Query, source: str, format_aggregate: Callable[[Aggregate], str]) -> str:
-    sql = query.sql.replace(f" FROM {query.table}", f" FROM {source}")
-    for aggregate in query.aggregates:
-        sql = sql.replace(f"{aggregate.function.upper()}({aggregate.column or '*'})", format_aggregate(aggregate))
-    return sql
+def _list_totals(measures: list[str]) -> dict[str, str]:
+    """Return the SQL of a rollup's columns, by name."""
+    return {"row_count": "count()"} | {
+        f"{function}_{name}": f"ifNull({function}({name}), 0)" for name in measures for function in ("count", "sum")
+    }
+
+
+def _format_from_totals(aggregate: Aggregate) -> str:
+    count = f"sum(total_count_{aggregate.column})" if aggregate.column else "sum(total_row_count)"
+    total = f"sum(total_sum_{aggregate.column})"
+    return {"count": count, "sum": total, "avg": f"{total} / nullIf({count}, 0)"}[aggregate.function]

@@ -4,12 +4,12 @@ python -m benchmarks.peers load DIRECTORY --rows 1e9 --seed 21
 python -m benchmarks.peers measure DIRECTORY
 """
 
-import re
 import shutil
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import click
@@ -19,11 +19,10 @@ import pyarrow as pa
 import pyarrow.parquet
 import xxhash
 
-from benchmarks.clickhouse_peer import ClickHousePeer, list_measures
+from benchmarks.clickhouse_peer import SAMPLE_RATES, ClickHousePeer
 from benchmarks.comparison import CONFIDENCE, average_by_class, compare_methods, score_answers
 from draftmark.bench.accuracy import AccuracyResult, answer_from_models
 from draftmark.bench.datasets import DatasetSpec
-from draftmark.bench.generator import RowGenerator
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
@@ -34,7 +33,7 @@ from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
 
 ENGINES = ("clickhouse", "duckdb", "draftmark")  # ClickHouse is first, since its merges need spare disk space.
-_SCAN_WARMUP_QUERY_COUNT = 20
+_WARMUP_QUERY_COUNT = 30
 _DUCKDB_MEMORY_LIMIT = "22GB"
 _MODEL_FILE_NAME = "settled.model"
 
@@ -45,11 +44,9 @@ class Workload:
         self.results: dict[str, AccuracyResult] = {}
         self.cpu_rows: list[dict[str, object]] = []
 
-    def measure_engine(
-        self, name: str, execute_query: Callable[[Query], pa.Table], warmup_count: int | None = None
-    ) -> None:
+    def measure_engine(self, name: str, execute_query: Callable[[Query], pa.Table]) -> None:
         """Record the CPU time of all threads of this process, from SQL text to Arrow table."""
-        for query in self._warmup_queries[:warmup_count]:
+        for query in self._warmup_queries:
             execute_query(query)
         answers, cpu_ms = [], []
         start_s = time.perf_counter()
@@ -60,18 +57,6 @@ class Workload:
         wall_ms = 1000 * (time.perf_counter() - start_s) / len(answers)
         self.cpu_rows.append({"method": name, **average_by_class(self._queries, cpu_ms), "mean_wall_ms": wall_ms})
         self.results[name] = score_answers(self._queries, answers, self._truths)
-
-
-def select_rollup_queries(generator: RowGenerator, queries: Sequence[Query]) -> list[Query]:
-    """Keep the queries without numeric filters, and round their time bounds down to whole hours."""
-    measures = list_measures(generator.schema)
-    return [
-        msgspec.structs.replace(
-            query, conditions=tuple(re.sub(r"( \d\d):[\d:.]+'", r"\1:00:00'", text) for text in query.conditions)
-        )
-        for query in queries
-        if query.query_class != "incident" and not any(text.split()[0] in measures for text in query.conditions)
-    ]
 
 
 def open_duckdb(directory: Path, thread_count: int) -> duckdb.DuckDBPyConnection:
@@ -127,40 +112,36 @@ def load_engines(
 
 @main.command("measure")
 @click.argument("directory", type=click.Path(exists=True, path_type=Path))
-@click.option("--queries", "query_count", default=60)
+@click.option("--mix", type=click.Choice(["standard", "ad_hoc"]), default="standard")
+@click.option("--queries", "query_count", default=300)
+@click.option("--exact/--no-exact", "has_exact_engines", default=True, help="Also time the peers' exact scans.")
 @click.option("--threads", "thread_count", default=8)
 @output_report
-def compare_peers(directory: Path, query_count: int, thread_count: int) -> Report:
+def compare_peers(directory: Path, mix: str, query_count: int, has_exact_engines: bool, thread_count: int) -> Report:
     """Run the engines one after another in this process. Each is warmed up by queries with other literals."""
     dataset = msgspec.json.decode((directory / "dataset.json").read_bytes(), type=DatasetSpec)
     generator = dataset.create_generator()
-    queries = generate_queries(generator, "basic", query_count, dataset.seed)
-    warmup_queries = generate_queries(generator, "basic", query_count, dataset.seed + 1)
-    rollup_queries = select_rollup_queries(generator, queries)
+    queries = generate_queries(generator, mix, query_count, dataset.seed)
+    warmup_queries = generate_queries(generator, mix, _WARMUP_QUERY_COUNT, dataset.seed + 1)
     with open_duckdb(directory, thread_count) as database:
-        truths = [load_truth(database, directory, query) for query in queries + rollup_queries]
-        standard = Workload(queries, warmup_queries, truths[: len(queries)])
-        aligned = Workload(rollup_queries, select_rollup_queries(generator, warmup_queries), truths[len(queries) :])
-        standard.measure_engine(
-            "duckdb", lambda query: database.sql(query.sql).to_arrow_table(), _SCAN_WARMUP_QUERY_COUNT
-        )
+        workload = Workload(queries, warmup_queries, [load_truth(database, directory, query) for query in queries])
+        if has_exact_engines:
+            workload.measure_engine("duckdb", lambda query: database.sql(query.sql).to_arrow_table())
     synopsis = decode_synopsis((directory / "draftmark" / _MODEL_FILE_NAME).read_bytes())
     model_set = ModelSet(generator.schema, [StoredSynopsis(synopsis)])
-    for workload in (standard, aligned):
-        workload.measure_engine(
-            "draftmark", lambda query: answer_from_models(generator.schema, model_set, query.sql, CONFIDENCE)[0]
-        )
-    with closing(ClickHousePeer(generator, directory / "clickhouse", thread_count)) as clickhouse:
-        standard.measure_engine("clickhouse", clickhouse.query_exact, _SCAN_WARMUP_QUERY_COUNT)
-        standard.measure_engine("clickhouse sample", clickhouse.query_sample)
-        aligned.measure_engine("clickhouse rollup", clickhouse.query_rollup)
+    workload.measure_engine(
+        "draftmark", lambda query: answer_from_models(generator.schema, model_set, query.sql, CONFIDENCE)[0]
+    )
+    # One thread takes the least CPU time.
+    with closing(ClickHousePeer(generator, directory / "clickhouse", 1)) as clickhouse:
+        if has_exact_engines:
+            workload.measure_engine("clickhouse", clickhouse.query_exact)
+        for rate in SAMPLE_RATES:
+            workload.measure_engine(f"clickhouse rollups, sample {rate}", partial(clickhouse.query_routed, rate))
     return {
-        "mean CPU ms per query": standard.cpu_rows,
-        "all cells": compare_methods(standard.results),
-        "cells with 10,000+ rows": compare_methods(standard.results, (), 10_000),
-        "rollup queries: mean CPU ms per query": aligned.cpu_rows,
-        "rollup queries: all cells": compare_methods(aligned.results),
-        "rollup_query_percent": 100 * len(rollup_queries) / len(queries),
+        "mean CPU ms per query": workload.cpu_rows,
+        "all cells": compare_methods(workload.results),
+        "cells with 10,000+ rows": compare_methods(workload.results, (), 10_000),
     }
 
 

@@ -22,7 +22,7 @@ from draftmark.packing.run_kernels import (
     write_integer,
     write_run,
 )
-from draftmark.packing.vectors import compile_leaf_kernel
+from draftmark.packing.vectors import compile_leaf_kernel, multiply_and_add
 
 DECIMAL_SCALES = (1, 10, 100, 1000, 10_000)
 _SCALE_SAMPLE_COUNT = 16
@@ -52,8 +52,16 @@ def _scale_doubles(bits: np.ndarray) -> int:
 
 @compile_leaf_kernel
 def unscale_doubles(values: np.ndarray, scale: int) -> None:
+    """Replace `values` by the bits of their correctly rounded quotients by `scale`, one of DECIMAL_SCALES.
+
+    A division takes several times as long. The corrected product is within 2**-50 ulp of the quotient before its last
+    rounding, and a quotient of 53 bits by so small an integer is never that close to the midpoint of two doubles.
+    """
+    divisor, inverse = np.float64(scale), 1 / scale
     for index in range(len(values)):
-        values[index] = np.float64(values[index] / scale).view(np.int64)
+        value = np.float64(values[index])
+        remainder = multiply_and_add(-value * inverse, divisor, value)
+        values[index] = np.float64(multiply_and_add(remainder, inverse, value * inverse)).view(np.int64)
 
 
 @create_kernel_decorator()

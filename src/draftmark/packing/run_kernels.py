@@ -19,7 +19,14 @@ from numba.cpython.unsafe.numbers import leading_zeros
 from numpy import int64, uint64
 
 from draftmark.kernel_cache import create_kernel_decorator
-from draftmark.packing.vectors import LANE_COUNT, compile_leaf_kernel, unpack_lanes
+from draftmark.packing.vectors import (
+    LANE_COUNT,
+    VECTOR_LENGTH,
+    compile_leaf_kernel,
+    sum_deltas,
+    unpack_first_lanes,
+    unpack_lanes,
+)
 
 _HEADER_BYTES = 16
 _PACKED = 255
@@ -138,17 +145,16 @@ def _unpack_values(data: np.ndarray, position: int, values: np.ndarray, rows: np
         low_word, high_word = bit_index & ~63, (bit_index + bit_count - 1) & ~63
         unpack_lanes(words, low_word, high_word, bit_index & 63, mask, base, values, index * LANE_COUNT)
         bit_index += bit_count
-    for start in range(full_count * LANE_COUNT, len(values), lane_count):
-        first_word, shift = uint64((bit_index >> 6) * lane_count), uint64(bit_index & 63)
-        lanes = range(uint64(min(lane_count, len(values) - start)))
-        if (bit_index & 63) + bit_count > 64:
-            next_word = first_word + uint64(lane_count)
-            for lane in lanes:
-                bits = words[first_word + lane] >> shift | words[next_word + lane] << (uint64(64) - shift)
-                values[uint64(start) + lane] = (bits & mask) + uint64(base)
-        else:
-            for lane in lanes:
-                values[uint64(start) + lane] = (words[first_word + lane] >> shift & mask) + uint64(base)
+    start = full_count * LANE_COUNT
+    while start < len(values):
+        low_word, high_word = (bit_index >> 6) * lane_count, ((bit_index + bit_count - 1) >> 6) * lane_count
+        count, shift, lane = min(lane_count, len(values) - start), bit_index & 63, 0
+        while lane < count:
+            unpack_first_lanes(
+                words, low_word + lane, high_word + lane, shift, mask, base, values, start + lane, count - lane
+            )
+            lane += VECTOR_LENGTH
+        start += lane_count
         bit_index += bit_count
     return position + 8 * word_count
 
@@ -314,7 +320,9 @@ def read_run(data: np.ndarray, position: int, values: np.ndarray, rows: np.ndarr
         return position
     origin, step = uint64(read_integer(data, position)), uint64(read_integer(data, position + 8))
     if layout & _HAS_DELTAS:
-        for index in range(len(values)):
+        for index in range(len(values) // VECTOR_LENGTH):
+            origin = sum_deltas(values, index * VECTOR_LENGTH, origin, step)
+        for index in range(len(values) & -VECTOR_LENGTH, len(values)):
             origin += step * uint64(values[index])
             values[index] = origin
     else:

@@ -12,9 +12,15 @@ from draftmark.packing.vectors import (
     allocate_values,
     compile_leaf_kernel,
     compress_items,
-    intersect_mask,
+    count_set_bits,
+    find_unequal_items,
+    match_bit_set,
+    match_range,
 )
 
+MAX_CELL_SPAN = 2**50
+
+_MAX_CODE = 2**31 - 1
 _MAX_SCALED_VALUE = 2**53  # In absolute value; see block_kernels._is_scale_lossless.
 _MAX_SPARSE_SHARE = 1 / 8  # Of a row group. Up to this, unpacking single rows is faster than unpacking all.
 
@@ -107,7 +113,8 @@ def filter_rows(
     """
     buffers = allocate_buffers(groups)
     values, flags = buffers.values, buffers.flags
-    bit_set, null_flag, end = uint64(0), np.uint8(matches_null), uint64(len(lookup) - 1)
+    bit_set, end = uint64(0), uint64(len(lookup) - 1)
+    null_matches = ~uint64(0) if matches_null else uint64(0)
     for offset in range(len(lookup) if len(lookup) <= WORD_BIT_COUNT else 0):
         bit_set |= uint64(lookup[offset]) << uint64(offset)
     first, last, bounds_scale = low, high, 0
@@ -118,36 +125,39 @@ def filter_rows(
             if scale:
                 first = _find_last_scaled_value(max(low, np.iinfo(np.int64).min + 1) - 1, scale) + 1
                 last = _find_last_scaled_value(high, scale)
-        for row in range(size if is_double and not scale else 0):
-            values[row] = compute_ordinal(values[row])
-        if bit_set:
-            for row in range(size):
-                is_match = np.uint8(bit_set >> min(uint64(values[row] - low), end) & uint64(1))
-                flags[row] = is_match if flags[row] else null_flag
-        elif len(lookup):
+        if len(lookup) and not bit_set:
             rows = buffers.rows if listed_count else buffers.all_rows
             for index in range(listed_count or size):
-                flag, is_match = flags[rows[index]], lookup[min(uint64(values[rows[index]] - low), end)]
-                flags[rows[index]] = (flag & is_match) | ((flag ^ 1) & null_flag)
-        else:
-            for row in range(size):
-                is_match = np.uint8((first <= values[row]) & (values[row] <= last))
-                flags[row] = is_match if flags[row] else null_flag
-        groups.counts[group] = intersect_mask(groups.masks[group], flags[:size])
+                values[rows[index]] = low - 1 + lookup[min(uint64(values[rows[index]] - low), end)]
+        span, sign_limit = uint64(last) - uint64(first), 0 if is_double and not scale else np.iinfo(np.int64).min
+        mask, count = groups.masks[group], 0
+        if size % WORD_BIT_COUNT:
+            mask[size // WORD_BIT_COUNT] &= ~(~uint64(0) << uint64(size % WORD_BIT_COUNT))
+        for index in range((size + WORD_BIT_COUNT - 1) // WORD_BIT_COUNT):
+            start, matches = index * WORD_BIT_COUNT, uint64(0)
+            if bit_set:
+                matches = match_bit_set(values, start, low, bit_set)
+            elif first <= last:
+                matches = match_range(values, start, first, span, sign_limit)
+            is_valid = find_unequal_items(flags, start, 0)
+            mask[index] &= matches & is_valid | null_matches & ~is_valid
+            count += count_set_bits(mask[index])
+        groups.counts[group] = count
 
 
 @compile_leaf_kernel
 def encode_cells(values: np.ndarray, origin: int, step: int, cell_codes: np.ndarray, codes: np.ndarray) -> None:
     """Write the index of the cell (value - origin) // step or, if given, its entry in `cell_codes`.
 
-    The result is exact for 0 <= value - origin < 2**52. Any other value, as under a NULL, gets an arbitrary code.
+    The result is exact for 0 <= value - origin < MAX_CELL_SPAN. Any other value, as under a NULL, gets an arbitrary code.
     """
     if step == 1:
         for row in range(len(codes)):
             codes[row] = max(values[row] - origin, 0)
     else:
+        inverse = 1 / step  # The added half exceeds the rounding errors.
         for row in range(len(codes)):
-            codes[row] = int64(min(max(values[row] - origin, 0) / step, 2.0**31 - 1))
+            codes[row] = int64((min(uint64(values[row] - origin), uint64(MAX_CELL_SPAN)) + 0.5) * inverse) & _MAX_CODE
     for row in range(len(codes) if len(cell_codes) else 0):
         codes[row] = cell_codes[min(uint64(codes[row]), uint64(len(cell_codes) - 1))]
 

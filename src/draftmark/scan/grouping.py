@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.packing.packed_rows import NO_CELL_CODES, ColumnValues, PackedColumn, decode_values
-from draftmark.packing.segment_kernels import encode_cells
+from draftmark.packing.segment_kernels import MAX_CELL_SPAN, encode_cells
 from draftmark.scan.kernels import view_read_only
 from draftmark.scan.states import Groups
 from draftmark.sql.aggregation import ColumnKey, ComputedKey, GroupKey, TimeBucketKey, TimeFieldKey
@@ -17,7 +17,6 @@ from draftmark.sql.evaluation.time_buckets import get_grid
 
 _MIN_ROWS_PER_CELL = 32
 _MIN_ROWS_PER_RUN = 8
-_MAX_CELL_SPAN = 2**52  # See encode_cells.
 
 
 def _find_bounds(values: ColumnValues) -> tuple[int, int] | None:
@@ -48,7 +47,7 @@ def _encode_time_key(key: TimeBucketKey | TimeFieldKey, times: ColumnValues) -> 
     if (bounds := _find_bounds(times)) is None:
         return None
     (low, high), max_cell_count = bounds, len(times) // _MIN_ROWS_PER_CELL
-    if high - low > min(get_grid(key)[0] * max_cell_count, _MAX_CELL_SPAN // 2):
+    if high - low > min(get_grid(key)[0] * max_cell_count, MAX_CELL_SPAN // 2):
         return None
     edges, labels = compute_bucket_edges(key, low, high)
     inner_edges = edges[1:-1]

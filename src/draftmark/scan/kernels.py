@@ -17,6 +17,7 @@ from draftmark.packing.vectors import (
     allocate_values,
     compile_leaf_kernel,
     compress_items,
+    find_unequal_items,
     intersect_mask,
 )
 
@@ -28,7 +29,7 @@ LOW_MASK = (1 << LOW_BIT_COUNT) - 1
 NO_MASK = np.empty(0, np.bool_)
 
 _BATCH_ROW_COUNT = 2048
-_MIN_UNIFORM_ROW_COUNT = 64
+_MIXED_SPAN_ROW_COUNT = 256  # After these, a kernel looks again for a run of one group.
 _MAX_INTEGER = 2**63 - 1
 
 
@@ -54,75 +55,79 @@ def view_read_only(array: np.ndarray) -> np.ndarray:
 
 
 @compile_leaf_kernel
-def _find_only_group(codes: np.ndarray, row_count: int) -> int:
-    """Return the group of all rows, or -1 if they differ or are too few to gain from that."""
+def _find_span(codes: np.ndarray, start: int, row_count: int) -> tuple[int, int]:
+    """Return the end of a span of rows from `start` on, and the group of all of them, or -1 if they may differ."""
     if not len(codes):
-        return 0
-    if row_count < _MIN_UNIFORM_ROW_COUNT or codes[0] != codes[row_count - 1]:
-        return -1
-    difference = np.int32(0)
-    for row in range(row_count):
-        difference = np.int32(difference | (codes[row] ^ codes[0]))
-    return -1 if difference else codes[0]
+        return row_count, 0
+    stop, group = start, codes[start]
+    while stop + WORD_BIT_COUNT <= row_count and not find_unequal_items(codes, stop, group):
+        stop += WORD_BIT_COUNT
+    return (stop, group) if stop > start else (min(start + _MIXED_SPAN_ROW_COUNT, row_count), -1)
 
 
 @create_kernel_decorator(_nrt=False, fastmath={"reassoc"})
 def _sum_in_any_order(values: np.ndarray) -> float:
-    total = values[0]
-    for row in range(uint64(1), uint64(len(values))):
+    total = values.dtype.type(0)
+    for row in range(len(values)):
         total += values[row]
     return total
 
 
 @compile_leaf_kernel
 def _add_batch(codes: np.ndarray, values: np.ndarray, totals: np.ndarray) -> None:
-    group = _find_only_group(codes, len(values))
-    if group >= 0 and len(values) >= _MIN_UNIFORM_ROW_COUNT:
-        totals[0, group] += _sum_in_any_order(values)
-        return
-    last = len(totals) - 1
+    last, stop = len(totals) - 1, int64(0)
     first, second, third, fourth = totals[0], totals[1 & last], totals[2 & last], totals[last]
-    unrolled_count = len(values) & ~3 if len(codes) else 0
-    for block in range(unrolled_count >> 2):
-        row = 4 * block
-        first[np.uint32(codes[row])] += values[row]
-        second[np.uint32(codes[row + 1])] += values[row + 1]
-        third[np.uint32(codes[row + 2])] += values[row + 2]
-        fourth[np.uint32(codes[row + 3])] += values[row + 3]
-    for row in range(unrolled_count, len(values)):
-        first[codes[row] if len(codes) else 0] += values[row]
+    while (start := stop) < len(values):
+        stop, group = _find_span(codes, start, len(values))
+        own_codes, own_values = codes[start:stop], values[start:stop]
+        if group >= 0:
+            first[group] += _sum_in_any_order(own_values)
+            continue
+        for block in range(len(own_codes) >> 2):
+            row = 4 * block
+            first[np.uint32(own_codes[row])] += own_values[row]
+            second[np.uint32(own_codes[row + 1])] += own_values[row + 1]
+            third[np.uint32(own_codes[row + 2])] += own_values[row + 2]
+            fourth[np.uint32(own_codes[row + 3])] += own_values[row + 3]
+        for row in range(len(own_codes) & ~3, len(own_codes)):
+            first[own_codes[row]] += own_values[row]
 
 
 @compile_leaf_kernel
 def _count_batch(codes: np.ndarray, row_count: int, counts: np.ndarray) -> None:
-    group = _find_only_group(codes, row_count)
-    if group >= 0:
-        counts[0, group] += row_count
-        return
-    last = len(counts) - 1
+    last, stop = len(counts) - 1, int64(0)
     first, second, third, fourth = counts[0], counts[1 & last], counts[2 & last], counts[last]
-    for block in range(row_count >> 2):
-        row = 4 * block
-        first[np.uint32(codes[row])] += 1
-        second[np.uint32(codes[row + 1])] += 1
-        third[np.uint32(codes[row + 2])] += 1
-        fourth[np.uint32(codes[row + 3])] += 1
-    for row in range(row_count & ~3, row_count):
-        first[codes[row]] += 1
+    while (start := stop) < row_count:
+        stop, group = _find_span(codes, start, row_count)
+        if group >= 0:
+            first[group] += stop - start
+            continue
+        own_codes = codes[start:stop]
+        for block in range(len(own_codes) >> 2):
+            row = 4 * block
+            first[np.uint32(own_codes[row])] += 1
+            second[np.uint32(own_codes[row + 1])] += 1
+            third[np.uint32(own_codes[row + 2])] += 1
+            fourth[np.uint32(own_codes[row + 3])] += 1
+        for row in range(len(own_codes) & ~3, len(own_codes)):
+            first[own_codes[row]] += 1
 
 
 @compile_leaf_kernel
 def _minimize_batch(codes: np.ndarray, values: np.ndarray, minimums: np.ndarray) -> None:
-    group = _find_only_group(codes, len(values))
-    if group >= 0:
-        minimum = minimums[group]
-        for row in range(len(values)):
-            minimum = min(minimum, values[row])
-        minimums[group] = minimum
-        return
-    for row in range(len(values)):
-        if values[row] < minimums[np.uint32(codes[row])]:
-            minimums[np.uint32(codes[row])] = values[row]
+    stop = int64(0)
+    while (start := stop) < len(values):
+        stop, group = _find_span(codes, start, len(values))
+        own_codes, own_values = codes[start:stop], values[start:stop]
+        if group >= 0:
+            minimum = minimums[group]
+            for row in range(len(own_values)):
+                minimum = min(minimum, own_values[row])
+            minimums[group] = minimum
+            continue
+        for row in range(len(own_values)):
+            if own_values[row] < minimums[np.uint32(own_codes[row])]:
+                minimums[np.uint32(own_codes[row])] = own_values[row]
 
 
 @compile_leaf_kernel
@@ -196,14 +201,12 @@ def accumulate_array(array: np.ndarray, row_count: int, codes: np.ndarray, mask:
 
 @create_kernel_decorator()
 def add_by_group(codes: np.ndarray, values: np.ndarray, totals: np.ndarray) -> None:
-    for start in range(0, len(values), _BATCH_ROW_COUNT):
-        _add_batch(codes[start : start + _BATCH_ROW_COUNT], values[start : start + _BATCH_ROW_COUNT], totals)
+    _add_batch(codes, values, totals)
 
 
 @create_kernel_decorator()
 def count_by_group(codes: np.ndarray, counts: np.ndarray) -> None:
-    for start in range(0, len(codes), _BATCH_ROW_COUNT):
-        _count_batch(codes[start:], min(_BATCH_ROW_COUNT, len(codes) - start), counts)
+    _count_batch(codes, len(codes), counts)
 
 
 def compile_scan_kernels() -> None:
