@@ -145,17 +145,18 @@ def _unpack_values(data: np.ndarray, position: int, values: np.ndarray, rows: np
         low_word, high_word = bit_index & ~63, (bit_index + bit_count - 1) & ~63
         unpack_lanes(words, low_word, high_word, bit_index & 63, mask, base, values, index * LANE_COUNT)
         bit_index += bit_count
-    start = full_count * LANE_COUNT
-    while start < len(values):
-        low_word, high_word = (bit_index >> 6) * lane_count, ((bit_index + bit_count - 1) >> 6) * lane_count
-        count, shift, lane = min(lane_count, len(values) - start), bit_index & 63, 0
-        while lane < count:
-            unpack_first_lanes(
-                words, low_word + lane, high_word + lane, shift, mask, base, values, start + lane, count - lane
-            )
-            lane += VECTOR_LENGTH
-        start += lane_count
-        bit_index += bit_count
+    for lane in range(0, lane_count, VECTOR_LENGTH):
+        start, first_word = full_count * LANE_COUNT + lane, (bit_index >> 6) * lane_count + lane
+        shift, count = bit_index & 63, min(lane_count - lane, VECTOR_LENGTH)
+        while start + count <= len(values):
+            next_word = first_word + lane_count
+            high_word = next_word if shift + bit_count > 64 else first_word
+            unpack_first_lanes(words, first_word, high_word, shift, mask, base, values, start, count)
+            first_word = next_word if shift + bit_count >= 64 else first_word
+            start, shift = start + lane_count, (shift + bit_count) & 63
+        if start < len(values):
+            high_word = first_word + lane_count * (shift + bit_count > 64)
+            unpack_first_lanes(words, first_word, high_word, shift, mask, base, values, start, len(values) - start)
     return position + 8 * word_count
 
 
@@ -278,16 +279,18 @@ def write_run(output: np.ndarray, position: int, values: np.ndarray) -> int:
 
 
 @create_kernel_decorator(_nrt=True)
-def _apply_exceptions(data: np.ndarray, position: int, values: np.ndarray, count: int) -> int:
-    if not 0 < count <= len(values):
-        raise ValueError("row block has an invalid exception count")
-    scratch = np.empty((2, count), np.int64)
+def _allocate_and_apply_exceptions(data: np.ndarray, position: int, values: np.ndarray, count: int) -> int:
+    return _apply_exceptions(data, position, values, np.empty((2, count), np.int64))
+
+
+@compile_leaf_kernel
+def _apply_exceptions(data: np.ndarray, position: int, values: np.ndarray, scratch: np.ndarray) -> int:
     indices, exceptions = scratch[0], scratch[1]
     all_rows = data[:0].view(np.uint16)
     position = _unpack_values(data, _unpack_values(data, position, indices, all_rows), exceptions, all_rows)
     index = 0
-    for exception in range(count):
-        if not 0 <= indices[exception] < len(values) - index:
+    for exception in range(len(indices)):
+        if uint64(indices[exception]) >= uint64(len(values) - index):
             raise ValueError("row block has an invalid exception index")
         index += indices[exception]
         values[uint64(index)] = exceptions[exception]
@@ -315,7 +318,9 @@ def read_run(data: np.ndarray, position: int, values: np.ndarray, rows: np.ndarr
     layout = read_integer(data, position + 8)
     position = _unpack_values(data, position, values, rows)
     if layout >> 32:
-        position = _apply_exceptions(data, position, values, layout >> 32)
+        if not 0 < layout >> 32 <= len(values):
+            raise ValueError("row block has an invalid exception count")
+        position = _allocate_and_apply_exceptions(data, position, values, layout >> 32)
     if not layout & _HAS_STEP:
         return position
     origin, step = uint64(read_integer(data, position)), uint64(read_integer(data, position + 8))

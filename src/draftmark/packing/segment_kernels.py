@@ -22,7 +22,7 @@ MAX_CELL_SPAN = 2**50
 
 _MAX_CODE = 2**31 - 1
 _MAX_SCALED_VALUE = 2**53  # In absolute value; see block_kernels._is_scale_lossless.
-_MAX_SPARSE_SHARE = 1 / 8  # Of a row group. Up to this, unpacking single rows is faster than unpacking all.
+_MAX_SPARSE_SHARE = 1 / 32  # Of a row group. Up to this, unpacking single rows is faster than unpacking all.
 
 
 class RowGroups(NamedTuple):
@@ -103,6 +103,62 @@ def read_selected_values(groups: RowGroups, group: int, buffers: Buffers) -> Non
         unscale_doubles(values[:count], scale)
 
 
+@compile_leaf_kernel
+def _scale_bounds(low: int, high: int, scale: int) -> tuple[int, int]:
+    """Return the bounds of the integers whose quotients by `scale` have ordinals in [low, high]."""
+    first = _find_last_scaled_value(max(low, np.iinfo(np.int64).min + 1) - 1, scale) + 1
+    return first, _find_last_scaled_value(high, scale)
+
+
+@compile_leaf_kernel
+def _convert_to_bits(low: int, high: int) -> tuple[int, int, int, int]:
+    """Return the bounds of the bits of the positive, and of the negative doubles with ordinals in [low, high]."""
+    if low > 0:
+        return low, high, 0, -1
+    sign_bit = np.iinfo(np.int64).min
+    return 0, high, sign_bit - min(high, 0), sign_bit - max(low, sign_bit + 1)
+
+
+@create_kernel_decorator(inline="always")
+def _match_between(values: np.ndarray, start: int, first: int, last: int) -> uint64:
+    return match_range(values, start, first, uint64(last) - uint64(first)) if first <= last else uint64(0)
+
+
+@compile_leaf_kernel
+def _filter_groups(
+    groups: RowGroups, is_double: bool, low: int, high: int, lookup: np.ndarray, matches_null: bool, buffers: Buffers
+) -> None:
+    values, bit_set, end = buffers.values, uint64(0), uint64(len(lookup) - 1)
+    for offset in range(len(lookup) if len(lookup) <= WORD_BIT_COUNT else 0):
+        bit_set |= uint64(lookup[offset]) << uint64(offset)
+    null_matches, bounds_scale = ~uint64(0) if matches_null else uint64(0), 0
+    bounds = unscaled_bounds = _convert_to_bits(low, high) if is_double else (low, high, 0, -1)
+    for group in groups.indices:
+        (scale, listed_count), size = _unpack_group(groups, group, buffers), groups.sizes[group]
+        if scale != bounds_scale:  # Scaling the bounds saves a division for each row.
+            bounds, bounds_scale = (*_scale_bounds(low, high, scale), 0, -1) if scale else unscaled_bounds, scale
+        if len(lookup) and not bit_set:
+            rows = buffers.rows if listed_count else buffers.all_rows
+            for index in range(listed_count or size):
+                values[rows[index]] = low - 1 + lookup[min(uint64(values[rows[index]] - low), end)]
+        mask, count = groups.masks[group], 0
+        if size % WORD_BIT_COUNT:
+            mask[size // WORD_BIT_COUNT] &= ~(~uint64(0) << uint64(size % WORD_BIT_COUNT))
+        for index in range((size + WORD_BIT_COUNT - 1) // WORD_BIT_COUNT):
+            start = index * WORD_BIT_COUNT
+            if bit_set:
+                matches = match_bit_set(values, start, low, bit_set)
+            else:
+                matches = _match_between(values, start, bounds[0], bounds[1])
+                matches |= _match_between(values, start, bounds[2], bounds[3])
+            if groups.has_nulls:
+                is_valid = find_unequal_items(buffers.flags, start, 0)
+                matches = matches & is_valid | null_matches & ~is_valid
+            mask[index] &= matches
+            count += count_set_bits(mask[index])
+        groups.counts[group] = count
+
+
 @create_kernel_decorator()
 def filter_rows(
     groups: RowGroups, is_double: bool, low: int, high: int, lookup: np.ndarray, matches_null: bool
@@ -111,38 +167,7 @@ def filter_rows(
 
     `lookup` ends with one more entry, of 0.
     """
-    buffers = allocate_buffers(groups)
-    values, flags = buffers.values, buffers.flags
-    bit_set, end = uint64(0), uint64(len(lookup) - 1)
-    null_matches = ~uint64(0) if matches_null else uint64(0)
-    for offset in range(len(lookup) if len(lookup) <= WORD_BIT_COUNT else 0):
-        bit_set |= uint64(lookup[offset]) << uint64(offset)
-    first, last, bounds_scale = low, high, 0
-    for group in groups.indices:
-        (scale, listed_count), size = _unpack_group(groups, group, buffers), groups.sizes[group]
-        if scale != bounds_scale:  # Scaling the bounds saves a division for each row.
-            first, last, bounds_scale = low, high, scale
-            if scale:
-                first = _find_last_scaled_value(max(low, np.iinfo(np.int64).min + 1) - 1, scale) + 1
-                last = _find_last_scaled_value(high, scale)
-        if len(lookup) and not bit_set:
-            rows = buffers.rows if listed_count else buffers.all_rows
-            for index in range(listed_count or size):
-                values[rows[index]] = low - 1 + lookup[min(uint64(values[rows[index]] - low), end)]
-        span, sign_limit = uint64(last) - uint64(first), 0 if is_double and not scale else np.iinfo(np.int64).min
-        mask, count = groups.masks[group], 0
-        if size % WORD_BIT_COUNT:
-            mask[size // WORD_BIT_COUNT] &= ~(~uint64(0) << uint64(size % WORD_BIT_COUNT))
-        for index in range((size + WORD_BIT_COUNT - 1) // WORD_BIT_COUNT):
-            start, matches = index * WORD_BIT_COUNT, uint64(0)
-            if bit_set:
-                matches = match_bit_set(values, start, low, bit_set)
-            elif first <= last:
-                matches = match_range(values, start, first, span, sign_limit)
-            is_valid = find_unequal_items(flags, start, 0)
-            mask[index] &= matches & is_valid | null_matches & ~is_valid
-            count += count_set_bits(mask[index])
-        groups.counts[group] = count
+    _filter_groups(groups, is_double, low, high, lookup, matches_null, allocate_buffers(groups))
 
 
 @compile_leaf_kernel
@@ -165,7 +190,12 @@ def encode_cells(values: np.ndarray, origin: int, step: int, cell_codes: np.ndar
 @create_kernel_decorator()
 def decode_numbers(groups: RowGroups, numbers: np.ndarray, is_valid: np.ndarray) -> None:
     """Fill `numbers` and, if the column has NULLs, `is_valid`."""
-    buffers, start = allocate_buffers(groups), int64(0)
+    _decode_numbers(groups, numbers, is_valid, allocate_buffers(groups))
+
+
+@compile_leaf_kernel
+def _decode_numbers(groups: RowGroups, numbers: np.ndarray, is_valid: np.ndarray, buffers: Buffers) -> None:
+    start = int64(0)
     for group in groups.indices:
         stop = start + groups.counts[group]
         output, output_flags, flags = numbers[start:stop], is_valid[start:stop], buffers.flags
@@ -184,7 +214,20 @@ def decode_cells(
     groups: RowGroups, origin: int, step: int, cell_codes: np.ndarray, codes: np.ndarray, is_valid: np.ndarray
 ) -> None:
     """Like `decode_numbers`, followed by `encode_cells`."""
-    buffers, start = allocate_buffers(groups), int64(0)
+    _decode_cells(groups, origin, step, cell_codes, codes, is_valid, allocate_buffers(groups))
+
+
+@compile_leaf_kernel
+def _decode_cells(
+    groups: RowGroups,
+    origin: int,
+    step: int,
+    cell_codes: np.ndarray,
+    codes: np.ndarray,
+    is_valid: np.ndarray,
+    buffers: Buffers,
+) -> None:
+    start = int64(0)
     for group in groups.indices:
         stop = start + groups.counts[group]
         output, output_flags, flags = codes[start:stop], is_valid[start:stop], buffers.flags

@@ -93,17 +93,18 @@ def unpack_first_lanes(
     start: Any,
     count: Any,
 ) -> Any:
-    """Like `unpack_lanes`, for i < min(count, VECTOR_LENGTH)."""
+    """Like `unpack_lanes`, for i < count <= VECTOR_LENGTH."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         vector_type = ir.VectorType(_INT64, VECTOR_LENGTH)
         counts = _broadcast_scalar(builder, arguments[8], VECTOR_LENGTH)
         is_used = builder.icmp_signed("<", vector_type(list(range(VECTOR_LENGTH))), counts)
-        length = _call_llvm(builder, "smin.i64", _INT64, arguments[8], _INT64(VECTOR_LENGTH))
 
         def get_address(array_index: int, start_index: int) -> Any:
             array_type, array = signature.args[array_index], arguments[array_index]
-            return _get_address(context, builder, array_type, array, arguments[start_index], VECTOR_LENGTH, length)
+            return _get_address(
+                context, builder, array_type, array, arguments[start_index], VECTOR_LENGTH, arguments[8]
+            )
 
         alignment = ir.IntType(32)(1)
         lows, highs = (
@@ -155,19 +156,14 @@ def _load_block(context: Any, builder: Any, signature: Any, arguments: Any) -> l
 
 
 @compile_intrinsic
-def match_range(typing_context: Any, values: Any, start: Any, low: Any, span: Any, sign_limit: Any) -> Any:
-    """Return the word whose bit i tells whether 0 <= values[start + i] - low <= span.
-
-    A value below `sign_limit` is first subtracted from -2**63, so a limit of 0 makes ordinals of the bits of doubles.
-    """
+def match_range(typing_context: Any, values: Any, start: Any, low: Any, span: Any) -> Any:
+    """Return the word whose bit i tells whether 0 <= values[start + i] - low <= span."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        items, lows, spans, limits = _load_block(context, builder, signature, arguments)
-        negated = builder.sub(_broadcast_scalar(builder, _INT64(-(2**63)), WORD_BIT_COUNT), items)
-        items = builder.select(builder.icmp_signed("<", items, limits), negated, items)
+        items, lows, spans = _load_block(context, builder, signature, arguments)
         return builder.bitcast(builder.icmp_unsigned("<=", builder.sub(items, lows), spans), _INT64)
 
-    return types.uint64(values, types.int64, types.int64, types.uint64, types.int64), generate_code
+    return types.uint64(values, types.int64, types.int64, types.uint64), generate_code
 
 
 @compile_intrinsic

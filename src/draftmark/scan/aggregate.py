@@ -4,7 +4,8 @@ A partial is a list of tables of group keys and states. The first holds every me
 counts. For each operand and filter of those, another counts the rows of each (group, value).
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
@@ -186,15 +187,6 @@ def _count_values(aggregation: Aggregation, chunk: RowChunk) -> _StateTable:
     return _StateTable(keys, [[pa.array(groups.count_inputs())]])
 
 
-def _build_empty_table(
-    schema: TableSchema, aggregation: Aggregation, build_table: Callable[[Aggregation, RowChunk], _StateTable]
-) -> _StateTable:
-    """Return the states of no rows, whose types do not depend on the predicate."""
-    names = collect_input_columns(aggregation)
-    rows = RowChunk({name: _EMPTY_ARRAYS[schema.get_column(name).storage_type] for name in names}, 0)
-    return build_table(replace(aggregation, predicate=_ALL_ROWS), rows)
-
-
 class _Accumulator:
     """Merges state tables in batches that grow with the result, so that the total work is linear."""
 
@@ -204,10 +196,17 @@ class _Accumulator:
         self.aggregation = aggregation
         self._is_value_counts = is_value_counts
         self._build_table = _count_values if is_value_counts else _aggregate_rows
-        self._tables = [_build_empty_table(schema, aggregation, self._build_table)]
-        self._state_sizes = [len(state) for state in self._tables[0].states]
+        self._schema = schema
+        self._tables: list[_StateTable] = []
         self._charged_bytes = self._merged_bytes = 0
         self._min_batch_bytes = _MIN_BATCH_BYTES // accumulator_count
+
+    @cached_property
+    def _empty_table(self) -> _StateTable:
+        """The states of no rows, whose types do not depend on the predicate."""
+        names = collect_input_columns(self.aggregation)
+        rows = RowChunk({name: _EMPTY_ARRAYS[self._schema.get_column(name).storage_type] for name in names}, 0)
+        return self._build_table(replace(self.aggregation, predicate=_ALL_ROWS), rows)
 
     def add_rows(self, rows: RowChunk) -> None:
         with ByteScope():
@@ -235,8 +234,10 @@ class _Accumulator:
             self.merge_tables()
 
     def merge_tables(self) -> _StateTable:
-        if len(self._tables) == 1:
-            return self._tables[0]
+        if len(self._tables) <= 1:
+            table = self._tables[0] if self._tables else self._empty_table
+            self._check_group_count(table.group_count)
+            return table
         keys = [pa.concat_arrays(parts) for parts in zip(*(table.keys for table in self._tables), strict=True)]
         groups, keys = group_by_keys(keys, sum(table.group_count for table in self._tables))
         self._check_group_count(groups.group_count)
@@ -274,8 +275,9 @@ class _Accumulator:
         batch = pa.ipc.open_stream(bytes(encoded_table)).read_next_batch()  # The copy aligns the buffers.
         batch.validate(full=True)
         columns = iter(batch.columns)
-        keys = [next(columns) for _ in self._tables[0].keys]
-        self._add_table(_StateTable(keys, [[next(columns) for _ in range(size)] for size in self._state_sizes]))
+        self._tables = self._tables or [self._empty_table]  # Merging with it checks the types of a single table too.
+        keys = [next(columns) for _ in self._empty_table.keys]
+        self._add_table(_StateTable(keys, [[next(columns) for _ in state] for state in self._empty_table.states]))
 
 
 def _needs_value_counts(measure: Measure) -> bool:

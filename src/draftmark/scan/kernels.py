@@ -11,7 +11,7 @@ import numpy as np
 from numpy import int64, uint64
 
 from draftmark.kernel_cache import create_kernel_decorator
-from draftmark.packing.segment_kernels import RowGroups, allocate_buffers, encode_cells, read_selected_values
+from draftmark.packing.segment_kernels import Buffers, RowGroups, allocate_buffers, encode_cells, read_selected_values
 from draftmark.packing.vectors import (
     WORD_BIT_COUNT,
     allocate_values,
@@ -171,8 +171,22 @@ def _accumulate_batch(
 @create_kernel_decorator()
 def accumulate_packed(groups: RowGroups, codes: np.ndarray, mask: np.ndarray, totals: Totals) -> None:
     """Unpack, select and accumulate a column, without its NULLs and the rows that a non-empty `mask` excludes."""
-    buffers, start = allocate_buffers(groups), int64(0)
+    buffers = allocate_buffers(groups)
     scratch, words = allocate_values(len(buffers.values)), np.empty(groups.masks.shape[1], np.uint64)
+    _accumulate_groups(groups, codes, mask, totals, buffers, scratch, words)
+
+
+@compile_leaf_kernel
+def _accumulate_groups(
+    groups: RowGroups,
+    codes: np.ndarray,
+    mask: np.ndarray,
+    totals: Totals,
+    buffers: Buffers,
+    scratch: np.ndarray,
+    words: np.ndarray,
+) -> None:
+    start = int64(0)
     for group in groups.indices:
         count = groups.counts[group]
         read_selected_values(groups, group, buffers)

@@ -15,6 +15,8 @@ import xxhash
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.files import delete_file
 
+_PIECE_PAGE_COUNT = 8  # Pages are verified while they are still in the CPU's second-level cache.
+
 
 class FileInfo(msgspec.Struct, frozen=True, array_like=True):
     """What the manifest records about a file. The footer is the final part, which locates and checks the rest."""
@@ -51,10 +53,13 @@ class DataFile:
     @contextmanager
     def _open_file(self) -> Iterator[int]:
         try:
-            with open(self.path, "rb", buffering=0) as file:
-                if (actual_size := os.fstat(file.fileno()).st_size) != self.info.size_bytes:
+            descriptor = os.open(self.path, os.O_RDONLY)
+            try:
+                if (actual_size := os.lseek(descriptor, 0, os.SEEK_END)) != self.info.size_bytes:
                     raise self._create_error(f"it has {actual_size} bytes, expected {self.info.size_bytes}")
-                yield file.fileno()
+                yield descriptor
+            finally:
+                os.close(descriptor)
         except OSError as error:
             if error.errno in (errno.ENOENT, errno.EIO):
                 raise self._create_error(error.strerror, error.errno == errno.EIO) from None
@@ -82,13 +87,16 @@ class DataFile:
         starts = [start - start % page_bytes for start in starts]
         stops = [min(stop + -stop % page_bytes, body_bytes) for stop in stops]
         buffer = np.empty(stops[-1] - starts[0], np.uint8)
+        view, first, piece_bytes = buffer.data, starts[0], _PIECE_PAGE_COUNT * page_bytes
         with self._open_file() as descriptor:
-            for start, stop in zip(starts, stops, strict=True):
-                pages = buffer.data[start - starts[0] : stop - starts[0]]
-                os.preadv(descriptor, [pages], start)
-                for offset in range(start, stop, page_bytes):
-                    self._verify_bytes(pages[offset - start :][:page_bytes], offset, checksums[offset // page_bytes])
-        return buffer, starts[0]
+            for range_start, range_stop in zip(starts, stops, strict=True):
+                for start in range(range_start, range_stop, piece_bytes):
+                    stop = min(start + piece_bytes, range_stop)
+                    os.preadv(descriptor, [view[start - first : stop - first]], start)
+                    for offset in range(start, stop, page_bytes):
+                        page = view[offset - first : offset - first + page_bytes]
+                        self._verify_bytes(page, offset, checksums[offset // page_bytes])
+        return buffer, first
 
     def read_range(self, offset: int, size_bytes: int, checksum: int) -> bytes:
         (data,) = self.read_ranges([(offset, size_bytes, checksum)])
