@@ -147,16 +147,16 @@ def _unpack_values(data: np.ndarray, position: int, values: np.ndarray, rows: np
         bit_index += bit_count
     for lane in range(0, lane_count, VECTOR_LENGTH):
         start, first_word = full_count * LANE_COUNT + lane, (bit_index >> 6) * lane_count + lane
-        shift, count = bit_index & 63, min(lane_count - lane, VECTOR_LENGTH)
+        offset, count = bit_index & 63, min(lane_count - lane, VECTOR_LENGTH)
         while start + count <= len(values):
             next_word = first_word + lane_count
-            high_word = next_word if shift + bit_count > 64 else first_word
-            unpack_first_lanes(words, first_word, high_word, shift, mask, base, values, start, count)
-            first_word = next_word if shift + bit_count >= 64 else first_word
-            start, shift = start + lane_count, (shift + bit_count) & 63
+            high_word = next_word if offset + bit_count > 64 else first_word
+            unpack_first_lanes(words, first_word, high_word, offset, mask, base, values, start, count)
+            first_word = next_word if offset + bit_count >= 64 else first_word
+            start, offset = start + lane_count, (offset + bit_count) & 63
         if start < len(values):
-            high_word = first_word + lane_count * (shift + bit_count > 64)
-            unpack_first_lanes(words, first_word, high_word, shift, mask, base, values, start, len(values) - start)
+            high_word = first_word + lane_count * (offset + bit_count > 64)
+            unpack_first_lanes(words, first_word, high_word, offset, mask, base, values, start, len(values) - start)
     return position + 8 * word_count
 
 

@@ -174,7 +174,7 @@ def filter_rows(
 def encode_cells(values: np.ndarray, origin: int, step: int, cell_codes: np.ndarray, codes: np.ndarray) -> None:
     """Write the index of the cell (value - origin) // step or, if given, its entry in `cell_codes`.
 
-    The result is exact for 0 <= value - origin < MAX_CELL_SPAN. Any other value, as under a NULL, gets an arbitrary code.
+    The result is exact for 0 <= value - origin < MAX_CELL_SPAN. Any other value gets an arbitrary code.
     """
     if step == 1:
         for row in range(len(codes)):
