@@ -63,7 +63,7 @@ def compute_certified_share(answer: Answer) -> float:
 
 
 def send_estimates(
-    target: Target, queries: list[Query], mode: Literal["auto", "model"], send_times: np.ndarray
+    target: Target, queries: list[Query], mode: Literal["auto", "model"], delays_s: np.ndarray
 ) -> list[Outcome]:
     thread_state, thread_indices = threading.local(), itertools.count()
 
@@ -80,7 +80,7 @@ def send_estimates(
 
     with ThreadPoolExecutor(_CONNECTION_COUNT, initializer=connect_thread) as pool:
         futures = []
-        for query, send_time in zip(queries, send_times, strict=True):
+        for query, send_time in zip(queries, wait_for_start() + delays_s, strict=True):
             time.sleep(max(send_time - time.monotonic(), 0))
             futures.append(pool.submit(send_query, query, send_time))
         return [future.result() for future in futures]
@@ -114,10 +114,12 @@ def main(
             for seed, count in itertools.product(range(1, round_count + 1), (0, scanner_count)):
                 queries = generate_queries(generator, "standard", query_count, dataset.seed + seed)
                 delays_s = np.sort(np.random.default_rng(seed).uniform(0, duration_s, query_count))
-                with start_workers(1) as submit_task:
+                with start_workers(2) as submit_task:
                     scan_target = replace(target, token=f"{_USER_NAME}:{password}")
                     scan_count = submit_task(send_scans, scan_target, scans, count, duration_s)
-                    outcomes[count] += send_estimates(target, queries, mode, wait_for_start() + delays_s)
+                    estimates = submit_task(send_estimates, target, queries, mode, delays_s)
+                    wait_for_start()
+                    outcomes[count] += estimates.result()
                     scan_counts[count] += scan_count.result()
         finally:
             client.query(f"DROP USER {_USER_NAME}")
