@@ -63,6 +63,18 @@ class TableOrigin(msgspec.Struct, frozen=True):
     tick_offset: int = 0  # Subtracted from the backup's ticks, if those were ahead of this cluster's.
 
 
+class PrimaryKey(msgspec.Struct, frozen=True, omit_defaults=True):
+    """See replaced_rows.py."""
+
+    columns: tuple[str, ...]
+    version_column: str | None = None
+    replaced_tick: int = 0  # A read omits the rows that were replaced through it, or if 0, through `tombstone_tick`.
+    applied_deletion_count: int = 0  # In a write: the deletions that a published view applies.
+
+    def list_columns(self) -> list[str]:
+        return [*self.columns, *filter(None, [self.version_column])]
+
+
 class TableSchema(msgspec.Struct, frozen=True):
     """A table definition. Every field and method refers to a column by `Column.name`.
 
@@ -74,7 +86,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     table_id: str = ""  # Assigned at creation and never reused. Storage and models refer to tables by it.
     time_column: str | None = None
     group_columns: tuple[str, ...] = ()
-    placement: Literal["key", "arrival"] = "arrival"
+    placement: Literal["key", "arrival", "primary_key"] = "arrival"
     retention_us: int | None = None
     fixed_placement_column: str | None = None  # Set when `group_columns` first changes; "" if there is none.
     truncated_tick: int = 0  # The idempotency keys of batches up to this tick no longer count.
@@ -91,6 +103,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     owner_id: str = ""  # See gateway.users.derive_owner_id. Empty if a version up to 0.4.0 created the table.
     # The generated columns that some models lack. Those models read them as NULL, so plans use their expressions.
     unmodeled_columns: tuple[str, ...] = ()
+    primary_key: PrimaryKey | None = None
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""
@@ -136,6 +149,11 @@ class TableSchema(msgspec.Struct, frozen=True):
         return self.fixed_placement_column or None
 
     @property
+    def required_columns(self) -> tuple[str, ...]:
+        """Those that refuse NULL. A primary key includes the time column."""
+        return self.primary_key.columns if self.primary_key else tuple(filter(None, [self.time_column]))
+
+    @property
     def generated_columns(self) -> tuple[str, ...]:
         return tuple([column.name for column in self.columns if column.expression])
 
@@ -158,13 +176,17 @@ class TableSchema(msgspec.Struct, frozen=True):
         if self._is_public():
             return self
         columns = [column for column in self.columns if not column.is_dropped]
-        names = {column.name: column.public_name for column in columns}
+        names, key = {column.name: column.public_name for column in columns}, self.primary_key
         return replace(
             self,
             columns=tuple(replace(column, name=column.public_name, renamed_to=None) for column in columns),
             time_column=self.time_column and names[self.time_column],
             group_columns=tuple(names[name] for name in self.group_columns),
             fixed_placement_column=self.fixed_placement_column and names.get(self.fixed_placement_column, ""),
+            primary_key=key
+            and PrimaryKey(
+                tuple(names[name] for name in key.columns), key.version_column and names[key.version_column]
+            ),
         )
 
     def list_retry_schemas(self) -> list["TableSchema"]:
@@ -176,8 +198,12 @@ class TableSchema(msgspec.Struct, frozen=True):
 
     @property
     def min_column_count(self) -> int:
-        """The fewest first columns that include the time column and the placement column."""
-        names = (self.time_column, self.placement_column)
+        """The fewest first columns that include the time column, the placement column and the primary key."""
+        names = (
+            self.time_column,
+            self.placement_column,
+            *(self.primary_key.list_columns() if self.primary_key else ()),
+        )
         return max((index + 1 for index, each in enumerate(self.columns) if each.name in names), default=1)
 
     def restore_columns(self, column_count: int) -> "TableSchema":

@@ -27,6 +27,7 @@ from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.ingest.writer import BARRIER_KEY, MAX_BARRIER_DURATION_S
 from draftmark.node.backup_service import QuietPeriod
+from draftmark.replaced_rows import list_stored_schemas
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And
 from draftmark.sql.views import ViewDefinition
@@ -155,7 +156,7 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
 
 def select_tables(tables: Mapping[str, TableSchema], manifest: Manifest, finished_ids: set[str]) -> list[TableSchema]:
     """`tables` is newer than `manifest`. `finished_ids` is older, and omits the tables that a restore was filling."""
-    table_ids = {schema.table_id for schema in tables.values()}
+    table_ids = list_stored_schemas(tables.values())
     if any(table.models and table_id not in table_ids for table_id, table in manifest.tables.items()):
         raise DraftmarkError(ErrorCode.UNAVAILABLE, "a table was dropped just after the watermark")
     return [schema for _, schema in sorted(tables.items()) if schema.origin is None or schema.table_id in finished_ids]

@@ -41,6 +41,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replaced_rows import list_stored_schemas
 from draftmark.replication.client import ShardClient
 from draftmark.replication.quorum import has_write_quorum
 from draftmark.rpc import Empty
@@ -224,7 +225,7 @@ class Publisher:
         return tick, tuple(sorted(shard.shard_id for shard in shards if shard.created_tick < tick))
 
     def _get_schemas(self) -> dict[str, TableSchema]:
-        return {schema.table_id: schema for schema in self._context.topology.tables.values()}
+        return list_stored_schemas(self._context.topology.tables.values())
 
     def _get_generations(self) -> dict[int, int]:
         return {key: epoch.generation for key, epoch in self._context.topology.epochs.items() if epoch.generation}
@@ -242,7 +243,7 @@ class Publisher:
             logger.warning("shards lagging at tick %d: %s", tick, sorted(cut.lagging_ticks))
         schemas = self._get_schemas()
         for table_id in previous.tables.keys() - schemas.keys():
-            self._updater.cancel_jobs(table_id)
+            self._updater.forget_table(table_id)
         moved_files = self._auditor.take_changes()
         if self._staged and self._staged[1].digest in moved_files:
             self._staged = None
@@ -309,7 +310,7 @@ class Publisher:
             return any(model.rows.end.get_tick(shard.shard_id) > shard.created_tick for shard in recovered)
 
         tables = {
-            key: self._updater.invalidate_models(key, table, is_invalid)
+            key: self._updater.invalidate_models(schemas[key], table, is_invalid)
             for key, table in manifest.tables.items()
             if self._recounted_generations.get(key) != generations
         }

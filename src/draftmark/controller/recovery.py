@@ -66,7 +66,7 @@ class TableRecords:
             for prefix, value in (
                 (RETENTION_PREFIX, table.retained_tick),
                 (COARSENING_PREFIX, table.coarsening),
-                (APPLIED_DELETIONS_PREFIX, table.deletions.count and table.deletions),
+                (APPLIED_DELETIONS_PREFIX, table.deletions != AppliedDeletions() and table.deletions),
             )
             if value
         }

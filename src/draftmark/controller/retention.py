@@ -12,6 +12,7 @@ from draftmark.coordinator.records import decode_record
 from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX, delete_table_records, read_drop_times
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, WRITE, CloseTickRequest, DropRowsRequest, WriteRequest
+from draftmark.replaced_rows import get_keyed_table_id
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Method
 from draftmark.rpc.method import RequestT, ResponseT
@@ -55,7 +56,8 @@ class RowReclaimer:
 
     async def _delete_expired_rows(self, manifest: Manifest) -> None:
         for table_id, table in manifest.tables.items():
-            tick = table.retained_tick
+            # Scans need the copies of replaced rows for as long as those rows, although the models may not.
+            tick = min(table.retained_tick, manifest.tables.get(get_keyed_table_id(table_id), table).retained_tick)
             if tick > self._deleted_ticks.get(table_id, 0):
                 shard_ids = [
                     shard.shard_id for shard in self._context.topology.shards.values() if shard.created_tick < tick

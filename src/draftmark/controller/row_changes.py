@@ -27,9 +27,10 @@ class RowChange:
 
     def is_outdated(self, table: TableView, clock: ClockRecord) -> bool:
         """Return whether a job has since built a window that must be split, or the rows to drop have expired."""
-        if self.retained_tick:
-            return not table.can_retain_from(self.retained_tick)
         planned = [rows for rows, _ in self.replacements]
+        if self.retained_tick:
+            others = replace(table, models=tuple(model for model in table.models if model.rows not in planned))
+            return not others.can_retain_from(self.retained_tick)
         return any(
             clock.measure_span_us(rows.start.tick, rows.end.tick) > self.max_span_us
             and len(rows.split_ticks(self.split_ticks)) > 1

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from draftmark.controller.clock import LAG_TICKS_PER_AGE, ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
+from draftmark.controller.folding import FoldPlanner, list_divided_ranges, plan_division
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import (
     choose_coarsening,
@@ -30,6 +31,7 @@ from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
+from draftmark.replaced_rows import is_replaced_table
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import SuspectNodes
@@ -59,16 +61,20 @@ class _Pipeline:
         return self.trainer.apply_results(schema, table, cut)
 
     def drop_expired_rows(self, schema: TableSchema, table: TableView, cut: Cut, max_expiry_tick: int) -> TableView:
+        if is_replaced_table(schema.table_id):
+            return table.drop_models(min(schema.tombstone_tick, max_expiry_tick), cut)
         if schema.retention_us is None:
             return table
         tick, step_us = min(self.compute_expiry_tick(schema, cut), max_expiry_tick), _get_step_us(schema)
         return table.drop_models(tick, cut).drop_lagging_rows(self.clock.record.find_lag_tick(tick), cut, step_us)
 
     def find_overdue_tick(self, schema: TableSchema, table: TableView, cut: Cut) -> int:
-        tick = self.compute_expiry_tick(schema, cut)
+        tick = self.compute_expiry_tick(schema, cut) if schema.retention_us else 0
         return tick and table.find_overdue_tick(tick, self.clock.record.find_lag_tick(tick), _get_step_us(schema))
 
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
+        if is_replaced_table(schema.table_id):
+            return schema.tombstone_tick
         if not schema.retention_us or schema.is_restoring:
             return 0
         clock, origin = self.clock.record, schema.origin
@@ -119,6 +125,8 @@ class TableUpdater:
             for _ in range(2)
         )
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
+        self._folds = FoldPlanner(context, shard_client, expedite_tick)
+        self._cut = Cut(0)  # Of the last update.
         self._inspector = MissingModelInspector(context, expedite_tick)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._budget_coarsenings: dict[str, Coarsening | None] = {}  # By table id, for the next tick.
@@ -133,7 +141,9 @@ class TableUpdater:
             await pipeline.deltas.close()
 
     def request_optimize(self, table_id: str, tick: int) -> tuple[int, str] | None:
-        """The request waits until the table has no successor."""
+        """The request waits until the table has no successor, and its models no replaced rows."""
+        if not self._folds.request_fold(table_id, tick, self._cut.min_tick):
+            return None
         return self._served.trainer.request_optimize(table_id, tick)
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
@@ -155,11 +165,18 @@ class TableUpdater:
         self._inspector.cancel_inspection(table_id)
         self._cancel_successor_jobs(table_id)
 
+    def forget_table(self, table_id: str) -> None:
+        self.cancel_jobs(table_id)
+        self._folds.forget_table(table_id)
+
     def invalidate_models(
-        self, table_id: str, table: TableView, is_invalid: Callable[[ModelRecord], bool]
+        self, schema: TableSchema, table: TableView, is_invalid: Callable[[ModelRecord], bool]
     ) -> TableView:
         """Stop serving the invalid models at once. A successor starts again at the next tick."""
-        self.cancel_jobs(table_id)
+        self.cancel_jobs(schema.table_id)
+        if schema.primary_key:  # A recovered shard may have copies of rows that it has lost, or that were deleted.
+            table = table.invalidate_models(lambda _: True)
+            table = replace(table, deletions=replace(table.deletions, tombstone_tick=self._cut.tick))
         return replace(table.invalidate_models(is_invalid), successor=None)
 
     def update_table(
@@ -170,7 +187,7 @@ class TableUpdater:
         After an error, the view gains only its delta and reports the error, so that other tables advance.
         """
         served_job, successor_job = (each.get(schema.table_id) for each in jobs)
-        previous = table
+        previous, schema, self._cut = table, self._folds.add_obsolete_tick(schema), cut
         if table.group_columns is None:
             initial = served_job.request.schema if served_job and not table.coarsening else schema
             table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
@@ -183,6 +200,7 @@ class TableUpdater:
             self.cancel_jobs(schema.table_id)
             table = self._served.deltas.apply_results(schema.table_id, replace(table, successor=None), served_job)
         table = table.record_expiry(previous, cut.tick)
+        self._folds.record_view(schema, table)
         return replace(table, training_error=message) if message else table
 
     def _advance_table(
@@ -287,6 +305,8 @@ class TableUpdater:
         """Deletions wait for those in a successor, or a series of them could postpone its promotion forever."""
         newest = table.successor or table
         is_needed = schema.deletion_count > newest.deletions.count or has_shorter_retention(schema, newest)
+        if not table.successor:
+            is_needed |= self._folds.is_fold_due(schema, table, cut.tick) or bool(list_divided_ranges(schema, table))
         is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
         is_blocked = is_blocked or self._served.trainer.has_turn(schema.table_id)
         is_changing = is_needed or table.successor
@@ -301,7 +321,13 @@ class TableUpdater:
         try:
             if overdue_tick:
                 change = await plan_expiry(self._context, schema, table, overdue_tick)
+            elif is_replaced_table(schema.table_id):
+                change = await plan_division(self._context, schema, table)
             else:
+                if schema.primary_key:
+                    if (deletions := await self._folds.prepare_fold(schema, table, tick)) is None:
+                        return None
+                    schema, table = replace(schema, deletion_count=deletions.count), replace(table, deletions=deletions)
                 change = await plan_row_change(
                     self._context, self._shard_client, schema, table, tick, self._clock.record, self._expedite_tick
                 )

@@ -19,6 +19,7 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.query_budget import set_deadline
+from draftmark.scan.predicates import has_expressions
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure, Predicate
 from draftmark.sql.execution.projection import GroupSelector
@@ -50,6 +51,9 @@ class RowDeleter:
         if row_count:
             if row_count != source.row_count:
                 raise build_unsupported_error("a DELETE condition that is not one filter on the table's rows")
+            if schemas[0].primary_key and has_expressions(source.aggregation.predicate):
+                hint = "the count has not evaluated it on replaced rows; compare columns with constants"
+                raise build_unsupported_error("an expression in a DELETE from a table with a primary key", hint)
             view, number = await self._apply_tombstone(source.scope, source.aggregation.predicate, deadline)
             if number - 1 > source.scope.schema.deletion_count:
                 row_count = await source.recount_rows(number - 1, view.get_deletions(schemas[0]).tombstone_tick)

@@ -194,7 +194,7 @@ class _Export:
             b"",
             0,
             shard_id,
-            scope.schema,
+            scope.get_shard_schema(shard_id),
             *ticks,
             PIECE_ROW_COUNT,
             resolved.scan.columns,

@@ -28,6 +28,7 @@ from draftmark.node.scan_service import (
     ScanResponse,
 )
 from draftmark.query_budget import ByteScope, charge_bytes, get_user_name
+from draftmark.replaced_rows import omit_replaced_rows
 from draftmark.replication.client import ShardClient
 from draftmark.scan.preview import Preview
 from draftmark.schema import TableSchema
@@ -84,6 +85,10 @@ class RowScope:
     def get_through_tick(self, shard_id: int) -> int:
         """Return the last covered tick of a shard, which is `after_tick` if none of its rows is covered."""
         return max(self.lagging_shards.get(shard_id, self.tick) or 0, self.after_tick)
+
+    def get_shard_schema(self, shard_id: int) -> TableSchema:
+        """Return the schema with which to read any of the scope's ticks on a shard."""
+        return omit_replaced_rows(self.schema, self.get_through_tick(shard_id))
 
     def list_unpublished_shards(self) -> set[int]:
         """Return the shards that may not have closed their last tick of the scope, and can still add any row to it."""
@@ -297,7 +302,7 @@ class ShardScanner:
             request = ScanRequest(
                 os.urandom(16),
                 shard_id,
-                scope.schema,
+                scope.get_shard_schema(shard_id),
                 after_tick,
                 through_tick,
                 0.0,

@@ -4,15 +4,18 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
+from draftmark.controller.folding import get_obsolete_tick
 from draftmark.controller.health import TrainingState, assess_training
 from draftmark.controller.view import AppliedDeletions, Expiry, Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.keyed_estimates import KeyedModelSet, create_copy_conditions
 from draftmark.gateway.runs.run_files import Run
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.table_view import Dictionary
+from draftmark.replaced_rows import derive_replaced_schema, get_replaced_table_id
 from draftmark.scan.predicates import list_column_conjuncts
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import And, Predicate
+from draftmark.sql.aggregation import And, Predicate, RangeCondition
 from draftmark.storage.pruning import can_match
 
 _EMPTY_TABLE = TableView()
@@ -50,6 +53,7 @@ class TableModels:
     ) -> None:
         self.digests = digests  # For each of the view's models. None means that `runs` lack its rows.
         self._contents = _Contents(runs, dictionaries or {})
+        self._keyed_set: KeyedModelSet | None = None
 
     @property
     def runs(self) -> Sequence[Run]:
@@ -65,10 +69,17 @@ class TableModels:
         assert contents.model_set is not None
         return contents.model_set
 
+    def subtract_models(self, stored: ModelSet, replaced: ModelSet, conditions: tuple[RangeCondition, ...]) -> ModelSet:
+        """Return the same object for the same arguments, since cached results refer to it."""
+        if self._keyed_set is None or self._keyed_set.parts != (stored, replaced, conditions):
+            self._keyed_set = KeyedModelSet(stored, replaced, conditions)
+        return self._keyed_set
+
     def replace_runs(self, runs: Sequence[Run], dictionaries: Mapping[str, Dictionary]) -> None:
         """`runs` have the same rows."""
         contents, schema = _Contents(runs, dictionaries), self._contents.schema
         self._contents = contents.bind_schema(schema) if schema else contents
+        self._keyed_set = None
 
 
 @dataclass(eq=False)
@@ -121,13 +132,19 @@ class ServedView:
         return replace(self, status="stale") if is_overdue and self.status == "complete" else self
 
     def lacks_models(self, table_id: str) -> bool:
+        return self._lacks_own_models(table_id) or self._lacks_own_models(get_replaced_table_id(table_id))
+
+    def _lacks_own_models(self, table_id: str) -> bool:
         return table_id not in self._loaded.tables and table_id in self._loaded.manifest.tables
 
     def is_loading(self, table_id: str) -> bool:
-        return table_id in self._loaded.loading_table_ids
+        return not self._loaded.loading_table_ids.isdisjoint((table_id, get_replaced_table_id(table_id)))
 
     def is_behind(self, table_id: str) -> bool:
-        return self._loaded.manifest.tables.get(table_id, _EMPTY_TABLE).is_behind
+        return (
+            self._loaded.manifest.tables.get(table_id, _EMPTY_TABLE).is_behind
+            or self._get_replaced_view(table_id).is_behind
+        )
 
     def check_backlog(self, schema: TableSchema) -> None:
         """Raise OVERLOADED if the table receives rows faster than the cluster can model them."""
@@ -137,7 +154,21 @@ class ServedView:
 
     def get_model_set(self, schema: TableSchema, predicate: Predicate = And()) -> ModelSet:  # noqa: B008
         """While some models are rebuilt, the others answer if `predicate` excludes the event times of those."""
-        if self.lacks_models(schema.table_id) and not self._excludes_missing_rows(schema, predicate):
+        table = self._get_table_models(schema, predicate)
+        model_set = table.get_model_set(self.get_model_schema(schema))
+        if schema.primary_key is None:
+            return model_set
+        view, replaced_view = self._get_table_view(schema), self._get_replaced_view(schema.table_id)
+        if replaced_view.retained_tick > get_obsolete_tick(view):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f'the models of table "{schema.name}" are being rebuilt')
+        if not replaced_view.models:
+            return model_set
+        replaced = derive_replaced_schema(schema)
+        replaced_set = self._get_table_models(replaced, predicate).get_model_set(self.get_model_schema(replaced))
+        return table.subtract_models(model_set, replaced_set, create_copy_conditions(view, replaced_view))
+
+    def _get_table_models(self, schema: TableSchema, predicate: Predicate) -> TableModels:
+        if self._lacks_own_models(schema.table_id) and not self._excludes_missing_rows(schema, predicate):
             activity = "loaded" if self.is_loading(schema.table_id) else "rebuilt from its rows"
             message = f'a model of table "{schema.name}" is being {activity}; retry, or use mode "exact"'
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
@@ -150,7 +181,7 @@ class ServedView:
         table = self._loaded.get_table(schema.table_id)
         if table is None:
             table = self._loaded.tables[schema.table_id] = TableModels((), [])
-        return table.get_model_set(self.get_model_schema(schema))
+        return table
 
     def get_model_schema(self, schema: TableSchema) -> TableSchema:
         schemas = self._loaded.model_schemas.get(schema.table_id)
@@ -183,7 +214,7 @@ class ServedView:
         model_bytes = sum(record.size_bytes for record in records)
         omitted_names = view.coarsening.omitted_columns if view.coarsening else ()
         return TableStatistics(
-            row_count=self.count_rows(schema),
+            row_count=max(self.count_rows(schema) - self._get_replaced_view(schema.table_id).row_count, 0),
             model_bytes=model_bytes,
             point_bytes=min(sum(run.info.point_bytes for run in table.runs), model_bytes) if table else 0,
             window_count=len(records) - delta_count,
@@ -234,6 +265,9 @@ class ServedView:
     def _may_count_dropped_rows(self, schema: TableSchema) -> bool:
         dropped_tick = schema.dropped_tick
         return schema.may_be_outdated or (dropped_tick > 0 and self.get_retained_tick(schema) < dropped_tick)
+
+    def _get_replaced_view(self, table_id: str) -> TableView:
+        return self._loaded.manifest.tables.get(get_replaced_table_id(table_id), _EMPTY_TABLE)
 
     def _get_table_view(self, schema: TableSchema) -> TableView:
         return self._loaded.manifest.tables.get(schema.table_id, _EMPTY_TABLE)

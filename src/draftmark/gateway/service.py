@@ -391,7 +391,10 @@ class GatewayService:
             current = self._catalog.get_current_schema(schema)
             schema = replace(schema, truncated_tick=current.truncated_tick)
             truncated = replace(current, deletion_count=min(current.truncation_number, current.deletion_count))
-            is_truncating = self._view_cache.latest_view.get_deletions(schema).count < truncated.deletion_count
+            applied_count = self._view_cache.latest_view.get_deletions(schema).count
+            if key := schema.primary_key:
+                schema = replace(schema, primary_key=replace(key, applied_deletion_count=applied_count))
+            is_truncating = applied_count < truncated.deletion_count
             wait_for_truncation = partial(self._wait_for_truncation, truncated) if is_truncating else None
             self._view_cache.latest_view.check_backlog(schema)
             rows = schema.convert_public_rows(rows)

@@ -24,6 +24,7 @@ from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.gateway.shared_read import SharedRead
 from draftmark.gateway.silence_monitor import SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
+from draftmark.replaced_rows import get_replaced_table_id
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 from draftmark.tasks import Signal, cancel_tasks, restart_on_failure
@@ -125,7 +126,7 @@ class ViewCache:
                         f"before the required {format_watermark(min_tick)}",
                     )
         if table_id and not self._models.is_table_needed(table_id):
-            self._models.queried_table_ids.add(table_id)
+            self._models.queried_table_ids |= {table_id, get_replaced_table_id(table_id)}
             for loaded in self._list_manifests():
                 self._models.start_table_loads(loaded)
         view = self.latest_view

@@ -30,9 +30,14 @@ ShardSets = tuple[tuple[int, ...], tuple[int, ...]]  # All shard ids, and the ex
 
 class RoutingMaps:
     def __init__(
-        self, coordinator: Coordinator, table_id: str, fetch_used_versions: FetchUsedVersions | None = None
+        self,
+        coordinator: Coordinator,
+        table_id: str,
+        fetch_used_versions: FetchUsedVersions | None = None,
+        is_fixed: bool = False,
     ) -> None:
-        """Without `fetch_used_versions`, it retires no map."""
+        """Without `fetch_used_versions`, it retires no map. With `is_fixed`, each slot keeps its first shard."""
+        self._is_fixed = is_fixed
         self._fetch_used_versions = fetch_used_versions
         self._coordinator = coordinator
         self._table_id = table_id
@@ -103,7 +108,7 @@ class RoutingMaps:
         if self._current_version is None:
             return True
         current = self._history.maps[self._current_version]
-        is_outdated = (current.shard_ids, current.excluded_shard_ids) != shard_sets
+        is_outdated = not self._is_fixed and (current.shard_ids, current.excluded_shard_ids) != shard_sets
         is_outdated |= time.monotonic() - self._selected_at_s > RESELECTION_INTERVAL_S
         # Balance each time that the sample doubles, then at fixed intervals.
         required_count = min(self._window_row_count // 2, MAX_ROWS_BETWEEN_BALANCING)
@@ -126,7 +131,9 @@ class RoutingMaps:
         # The newest map can spread slots over a shard that is not in this process's topology yet.
         shard_ids = tuple(sorted({*shard_sets[0], *history.newest_map.shard_ids}))
         routing_map = RoutingMap(shard_ids, shard_sets[1], history.newest_map.spread_slots)
-        if self._window_row_count >= MIN_SAMPLE_ROWS_PER_SHARD * len(routing_map.shard_ids):
+        if self._is_fixed:
+            routing_map = RoutingMap(history.home_shard_ids if history.version_count else shard_ids)
+        elif self._window_row_count >= MIN_SAMPLE_ROWS_PER_SHARD * len(routing_map.shard_ids):
             self._unbalanced_row_count = 0
             is_due = tick - history.newest_tick >= PACED_BALANCING_INTERVAL_US
             if is_due or len(history.maps) < MAX_UNPACED_VERSION_COUNT:

@@ -38,7 +38,9 @@ from draftmark.ingest.lost_pieces import (
     omit_shards,
 )
 from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
+from draftmark.ingest.primary_keys import drop_losing_rows
 from draftmark.ingest.restored_pieces import separate_restored_rows
+from draftmark.ingest.routing import RoutingMap
 from draftmark.ingest.routing_history import LaggingShards
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
@@ -502,9 +504,9 @@ class BatchWriter:
 
     async def _propose_routing(self, batch: _Batch, maps: RoutingMaps) -> Routing:
         """Return the routing that the batch gets unless an earlier attempt has recorded one."""
-        if batch.slots is not None:
+        if batch.slots is not None and batch.schema.primary_key is None:
             maps.observe_traffic(batch.slots)
-        is_keyed = batch.schema.placement == "key"
+        is_keyed = batch.schema.placement != "arrival"
         shard_ids, excluded_shard_ids = self._shards.get_shard_sets()
         routing = Routing(
             batch_id=secrets.token_bytes(BATCH_ID_BYTES),
@@ -514,7 +516,16 @@ class BatchWriter:
             extra_chunk_starts=tuple(chunk.start for chunk in batch.chunk_sizes if chunk.start % batch.chunk_row_count),
             has_permanent_pieces=(batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX),
         )
+        if batch.schema.primary_key and batch.slots is not None and excluded_shard_ids:
+            self._require_key_shards(batch.slots, maps)
         return routing if batch.idempotency_key is None else batch.identity.assign_batch_id(routing)
+
+    def _require_key_shards(self, slots: np.ndarray, maps: RoutingMaps) -> None:
+        """Rows that waited for such a shard would make the gateway refuse the batches of every table."""
+        shard_ids = RoutingMap(maps.home_shard_ids).find_shards(np.unique(slots))
+        if unwritable_ids := shard_ids.intersection(self._dispatcher.list_unwritable_shards()):
+            message = f"shard-{min(unwritable_ids)}, which holds some of the batch's primary keys, is not answering"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; retry with the same Idempotency-Key")
 
     async def _may_reuse_key(self, batch: _Batch, home_shard_id: int, command: OpenBatch) -> bool:
         """Return whether rows up to `command.truncated_tick` may have been stored under the batch's key."""
@@ -682,7 +693,10 @@ class BatchWriter:
             table_ids = {table.table_id for table in self._context.topology.tables.values()}
             self._routing_maps = {key: maps for key, maps in self._routing_maps.items() if key in table_ids}
             self._routing_maps[schema.table_id] = RoutingMaps(
-                self._context.coordinator, schema.table_id, partial(self._fetch_used_versions, schema.table_id)
+                self._context.coordinator,
+                schema.table_id,
+                partial(self._fetch_used_versions, schema.table_id),
+                schema.primary_key is not None,
             )
         return self._routing_maps[schema.table_id]
 
@@ -730,8 +744,12 @@ def _prepare_batch(
         digest = compute_digest(rows)
         if fingerprint:
             digest = hashlib.blake2b(digest + fingerprint.encode(), digest_size=DIGEST_BYTES).digest()
-    is_routed = schema.placement == "key" and rows.num_rows > 0
-    slots = compute_slots(combine_column(rows[schema.placement_column])) if is_routed else None
+    is_routed, slots = schema.placement != "arrival" and rows.num_rows > 0, None
+    if is_routed and schema.primary_key:
+        rows, hashes = drop_losing_rows(schema.primary_key, rows)
+        slots = compute_slots(pa.array(hashes))
+    elif is_routed:
+        slots = compute_slots(combine_column(rows[schema.placement_column]))
     shard_count = max(shard_count, 1) if is_routed else 1
     chunk_row_count = _compute_chunk_row_count(rows.num_rows, size_bytes)
     chunk_sizes = plan_chunks(rows, chunk_row_count, 2 * CHUNK_BYTES, shard_count)

@@ -14,6 +14,7 @@ from draftmark.ingest.messages import (
     WriteRequest,
     WriteResponse,
 )
+from draftmark.node.replacements import ReplacementResolver
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.storage.commands import CloseTick, DropRows, encode_entry
 from draftmark.storage.disk_space import has_bulk_data
@@ -21,6 +22,8 @@ from draftmark.storage.shard_store import TableState
 
 
 def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
+    resolver = ReplacementResolver(host)
+
     async def write_entry(request: WriteRequest) -> WriteResponse:
         # A malformed entry would stop every replica once it is committed.
         if has_bulk_data(request.entry):
@@ -29,6 +32,7 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
 
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
         await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))
+        await resolver.resolve_ticks(request.shard_id, request.tick)
         await host.get_store(request.shard_id).prefetch_row_counts(request.after_tick, request.tick)
         store = host.get_store(request.shard_id)
         # The replica may have been rebuilt since the proposal returned.

@@ -168,6 +168,17 @@ class FindStoredKey(_TaggedStruct, frozen=True, tag=11):
     batch_key: bytes
 
 
+class AppendReplacedRows(_TaggedStruct, frozen=True, tag=12):
+    """Add copies of rows that were replaced at the closed `tick`, if the shard has added `earlier_row_count` so far."""
+
+    schema: TableSchema  # Of the replaced table. See replaced_rows.py.
+    tick: int
+    earlier_row_count: int
+    row_count: int
+    columns: list[memoryview]
+    is_last: bool  # Of the tick.
+
+
 class BatchOpened(_TaggedStruct, frozen=True, tag=1):
     digest: bytes
     routing: Routing
@@ -220,6 +231,7 @@ Command = (
     | ImportRecords
     | ListMapVersions
     | FindStoredKey
+    | AppendReplacedRows
 )
 Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied | MapVersions | StoredKey
 

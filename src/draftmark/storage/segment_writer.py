@@ -11,6 +11,7 @@ import xxhash
 import zstandard
 
 from draftmark.packing.block_kernels import encode_numbers
+from draftmark.replaced_rows import get_lookup_column
 from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
 from draftmark.storage.column_buffers import view_column
@@ -36,14 +37,16 @@ def write_segment(
     directory: Path, schema: TableSchema, read_column: Callable[[str], pa.Array], ticks: np.ndarray
 ) -> Segment:
     """Write rows that are in arrival order for each key. Reading one column at a time bounds the working memory."""
-    key_name = schema.placement_column
+    key_name = (lookup_name := get_lookup_column(schema)) or schema.placement_column
     body, columns = bytearray(), {}
     row_order = np.arange(len(ticks), dtype=np.uint32)
     time_bounds, decoded_bytes = None, 0
     for name in sorted((column.name for column in schema.columns), key=lambda name: name != key_name):
         array = read_column(name)
         decoded_bytes += array.nbytes
-        if name == key_name:
+        if name == lookup_name and not pa.types.is_dictionary(array.type):  # Mostly distinct, and nearly in order.
+            row_order = np.argsort(view_column(array).values, kind="stable").astype(np.uint32)
+        elif name == key_name:
             array, row_order = _order_rows_by_key(array)
         if name == schema.time_column:
             time_bounds = _find_bounds(array)

@@ -21,10 +21,12 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from draftmark.replaced_rows import get_keyed_table_id, get_replaced_table_id
 from draftmark.storage.commands import (
     BATCH_ID_BYTES,
     DIGEST_BYTES,
     AddTombstone,
+    AppendReplacedRows,
     AppendRows,
     Applied,
     BatchFinished,
@@ -47,6 +49,7 @@ from draftmark.storage.commands import (
     StoredKey,
     TooManyBatches,
 )
+from draftmark.storage.keyed_tables import KeyedTable, derive_replaced_tombstone
 
 HOUR_US = 3_600_000_000
 BATCH_RETENTION_US = 25 * HOUR_US
@@ -159,6 +162,7 @@ class ShardState(msgspec.Struct):
     dropped_pieces: dict[bytes, int] = {}  # The first tick of each piece that a retry has found in `unpublished_drops`.
     truncations: dict[str, tuple[int, int]] = {}  # By table_id, (truncation_number, truncated_tick). Purges keep it.
     recovered_tick: int = 0  # Of the last override, if any.
+    keyed_tables: dict[str, KeyedTable] = {}  # By table_id.
 
     @property
     def open_tick(self) -> int:
@@ -172,6 +176,8 @@ class ShardState(msgspec.Struct):
         match command:
             case AppendRows():
                 return self._append_rows(command)
+            case AppendReplacedRows():
+                return Applied(self.open_tick), self._append_replaced_rows(command)
             case OpenBatch():
                 return self._open_batch(command, find_archived_record), None
             case ReleasePieces():
@@ -191,11 +197,24 @@ class ShardState(msgspec.Struct):
                 self._drop_rows(command)
             case AddTombstone():
                 self._add_tombstone(command)
+                if command.schema.table_id in self.keyed_tables:
+                    self._add_tombstone(derive_replaced_tombstone(command, self.open_tick))
             case PurgeRows(table_id, deletion_count):
-                self.purged_counts[table_id] = max(deletion_count, self.purged_counts.get(table_id, 0))
+                for key in self._list_stored_ids(table_id):
+                    self.purged_counts[key] = max(deletion_count, self.purged_counts.get(key, 0))
             case ImportRecords():
                 self._import_records(command)
         return Applied(self.open_tick), None
+
+    def _list_stored_ids(self, table_id: str) -> list[str]:
+        return [table_id, get_replaced_table_id(table_id)] if table_id in self.keyed_tables else [table_id]
+
+    def _append_replaced_rows(self, command: AppendReplacedRows) -> RowBlock | None:
+        table_id = get_keyed_table_id(command.schema.table_id)
+        if (table := self.keyed_tables.get(table_id, KeyedTable()).add_replaced_rows(command)) is None:
+            return None
+        self.keyed_tables[table_id] = table
+        return RowBlock(command.tick, command.row_count, command.columns) if command.row_count else None
 
     def _drop_rows(self, command: DropRows) -> None:
         table_id = command.table_id
@@ -209,6 +228,8 @@ class ShardState(msgspec.Struct):
                 drop for drop in drops if any(drop[1] < each <= drop[2] for each in piece_ticks)
             )
         if command.through_tick is None:
+            self.dropped_ticks |= dict.fromkeys(self._list_stored_ids(table_id), MAX_TICK)
+            self.keyed_tables.pop(table_id, None)
             self.truncations.pop(table_id, None)
             self.open_records = {key: each for key, each in self.open_records.items() if each.table_id != table_id}
             self.permanent_pieces = {key: each for key, each in self.permanent_pieces.items() if each[1] != table_id}
@@ -353,6 +374,10 @@ class ShardState(msgspec.Struct):
             return RowsAppended(ticks, dropped_ticks), None
         is_all_new = all(is_new for _, is_new in new_pieces)
         block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
+        if primary_key := command.schema.primary_key:
+            table = self.keyed_tables.get(table_id := command.schema.table_id, KeyedTable())
+            counts = block.encoded_row_count, primary_key.applied_deletion_count
+            self.keyed_tables[table_id] = table.add_rows(block.tick, *counts)
         return RowsAppended(ticks, dropped_ticks), block
 
     def _keep_stream_key(self, table_id: str, piece: Piece) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import RowChunk, decode_chunk
 from draftmark.query_budget import check_budget
+from draftmark.replaced_rows import SEQUENCE_COLUMN, derive_replaced_schema, get_replaced_table_id, is_replaced_table
 from draftmark.scan.predicates import collect_columns, match_rows, order_conjuncts
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
@@ -30,8 +31,10 @@ from draftmark.storage.checkpoints import (
     split_blocks,
     write_checkpoint,
 )
+from draftmark.storage.column_filters import ColumnFilter, LiveRowFilter, view_integers
 from draftmark.storage.commands import (
     AddTombstone,
+    AppendReplacedRows,
     AppendRows,
     CloseTick,
     Command,
@@ -44,6 +47,8 @@ from draftmark.storage.commands import (
 from draftmark.storage.data_files import DamagedFileError, create_file_name
 from draftmark.storage.files import delete_file, run_disk_io
 from draftmark.storage.generated_values import read_generated_rows, reads_generated_columns
+from draftmark.storage.hidden_columns import fill_hidden_columns
+from draftmark.storage.keyed_tables import KeyedTable
 from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
@@ -129,6 +134,10 @@ class ShardStore:
         return self._state.lost_segments
 
     @property
+    def keyed_tables(self) -> Mapping[str, KeyedTable]:
+        return self._state.keyed_tables
+
+    @property
     def stored_bytes(self) -> int:
         return self._checkpoint.size_bytes + self.unflushed_bytes
 
@@ -153,11 +162,20 @@ class ShardStore:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
         return max(self._state.dropped_ticks.get(table_id, 0), self._state.deferred_drop_ticks.get(table_id, 0))
 
+    def list_unresolved_tables(self, through_tick: int) -> list[str]:
+        """Return the ids of the tables that may lack copies of rows that were replaced through that closed tick."""
+        tick, tables = min(through_tick, self.closed_tick), self._state.keyed_tables.items()
+        return [key for key, table in tables if table.unresolved_ticks and table.unresolved_ticks[0] <= tick]
+
+    def find_stored_schema(self, table_id: str) -> TableSchema | None:
+        """Return the widest schema that rows were written with."""
+        return buffer.schema if (buffer := self._buffers.get(table_id)) else self._checkpoint.schemas.get(table_id)
+
     def get_table_state(self, schema: TableSchema) -> TableState:
         """Return what this shard knows of the table's definition, which may be more than `schema`."""
-        table_id, buffer = schema.table_id, self._buffers.get(schema.table_id)
+        table_id = schema.table_id
         return TableState(
-            (buffer.schema if buffer else self._checkpoint.schemas.get(table_id, schema)).columns,
+            (self.find_stored_schema(table_id) or schema).columns,
             [each for each in self._state.tombstones.get(table_id, ()) if each.number > schema.deletion_count],
             self._state.purged_counts.get(table_id, 0),
             self.get_dropped_tick(table_id) == MAX_TICK,
@@ -193,23 +211,28 @@ class ShardStore:
             result, block = self._state.apply_command(command, find_record)
             results.append(result)
             if block is not None and isinstance(command, AppendRows):
-                self._buffer_block(command.schema, block)
+                self._buffer_block(command.schema, block := self._number_rows(command.schema, block))
                 block_bytes += block.size_bytes
+            elif isinstance(command, AppendReplacedRows):
+                if block is not None:
+                    self._buffer_block(command.schema, block)
+                self._notify_tick_waiters()
             elif isinstance(command, CloseTick):
                 for buffer in self._buffers.values():
                     buffer.evict_blocks(self.closed_tick - RECENT_ROWS_US)
                 self._notify_tick_waiters()
             elif isinstance(command, DropRows) and command.through_tick is None:
                 self._buffers.pop(command.table_id, None)
+                self._buffers.pop(get_replaced_table_id(command.table_id), None)
         self.applied_index = index
         self.unflushed_bytes += max(len(payload), block_bytes)
         return encode_results(results)
 
     async def wait_closed(self, tick: int, timeout_s: float) -> None:
-        """Return once `tick` is closed on this replica; raise UNAVAILABLE after `timeout_s`."""
+        """Return once `tick` is closed and resolved on this replica; raise UNAVAILABLE after `timeout_s`."""
         try:
             async with asyncio.timeout(timeout_s):
-                while self.closed_tick < tick:
+                while self.closed_tick < tick or self.list_unresolved_tables(tick):
                     await self._tick_closed.wait()
         except TimeoutError:
             message = f"shard-{self.shard_id} has closed tick {self.closed_tick} on this replica, expected {tick}"
@@ -240,6 +263,9 @@ class ShardStore:
         after_tick = max(after_tick, self.get_dropped_tick(schema.table_id))
         segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
         tombstones = self._select_tombstones(schema)
+        if after_tick < _get_replaced_tick(schema):
+            chunks = self.read_rows(schema, after_tick, through_tick, []) if after_tick < through_tick else ()
+            return lambda: sum(map(len, chunks))
 
         def count_rows() -> int:
             with self._detect_damage():
@@ -313,6 +339,7 @@ class ShardStore:
         columns: Sequence[str] | None = None,
         predicate: Predicate = _ALL_ROWS,
         add_read_rows: Callable[[int], object] = lambda row_count: None,
+        column_filters: Sequence[ColumnFilter] = (),
     ) -> Iterator[pa.Table]:
         """Return the rows in (after_tick, through_tick] as non-empty chunks of one Arrow array per column.
 
@@ -320,8 +347,8 @@ class ShardStore:
         Only rows that match `predicate`, which has no expression, and none of the first `schema.deletion_count`
         tombstones are returned. `add_read_rows` receives the numbers of rows that pruning could not skip.
         """
-        chunks = self.select_rows(schema, after_tick, through_tick, columns, predicate, add_read_rows, is_packed=False)
-        return map(decode_chunk, chunks)
+        arguments = schema, after_tick, through_tick, columns, predicate, add_read_rows
+        return map(decode_chunk, self.select_rows(*arguments, is_packed=False, column_filters=column_filters))
 
     def read_deleted_rows(
         self, schema: TableSchema, deletion_count: int, after_tick: int, through_tick: int
@@ -351,6 +378,7 @@ class ShardStore:
         predicate: Predicate,
         add_read_rows: Callable[[int], object],
         is_packed: bool,
+        column_filters: Sequence[ColumnFilter] = (),
     ) -> Iterator[RowChunk | pa.Table]:
         """Like `read_rows`, but with `is_packed`, the rows of segments may come undecoded."""
         column_names = [column.name for column in schema.columns] if columns is None else list(columns)
@@ -358,18 +386,27 @@ class ShardStore:
             read_stored_rows = partial(self.read_rows, schema, after_tick, through_tick, add_read_rows=add_read_rows)
             return read_generated_rows(schema, column_names, predicate, read_stored_rows)
         self._check_readable(schema, after_tick, through_tick)
+        live_filters = self._open_live_filters(schema, after_tick)
         segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
         tombstones = self._select_tombstones(schema)
         schema = widen_schema(schema, tombstones)
+        filters = (*column_filters, *live_filters)
+        read_names = list(dict.fromkeys([*column_names, *(each.column for each in filters)]))
 
         def generate_chunks() -> Iterator[RowChunk | pa.Table]:
             with self._detect_damage():
                 for segment in segments:
-                    yield from segment.select_rows(
-                        schema, after_tick, through_tick, column_names, predicate, tombstones, add_read_rows, is_packed
-                    )
+                    arguments = schema, after_tick, through_tick, read_names, predicate, tombstones, add_read_rows
+                    for rows in segment.select_rows(*arguments, is_packed and not filters):
+                        if not filters:
+                            yield rows
+                        else:
+                            rows = decode_chunk(rows)
+                            masks = [each.match_values(view_integers(rows, each.column)) for each in filters]
+                            rows = filter_table(rows.select(column_names), np.logical_and.reduce(masks))
+                            yield from filter(len, [rows])
                 add_read_rows(sum(block.row_count for block in blocks))
-                yield from _read_blocks(schema, blocks, column_names, predicate, tombstones)
+                yield from _read_blocks(schema, blocks, column_names, predicate, tombstones, filters)
 
         return generate_chunks()
 
@@ -420,6 +457,33 @@ class ShardStore:
         self._reset_state(checkpoint)
         self._notify_tick_waiters()
 
+    def _number_rows(self, schema: TableSchema, block: RowBlock) -> RowBlock:
+        if schema.primary_key is None:
+            return block
+        stop = self._state.keyed_tables[schema.table_id].next_sequence
+        columns = fill_hidden_columns(schema, block.columns, range(stop - block.encoded_row_count, stop), block.tick)
+        return msgspec.structs.replace(block, columns=columns)
+
+    def _open_live_filters(self, schema: TableSchema, after_tick: int) -> list[ColumnFilter]:
+        """Return the filter that omits replaced rows, unless there is none."""
+        if (tick := _get_replaced_tick(schema)) <= after_tick:
+            return []
+        self._check_readable(replaced := derive_replaced_schema(schema), after_tick, tick)
+        if schema.table_id in self.list_unresolved_tables(tick):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard-{self.shard_id} has not resolved tick {tick} yet")
+        lost_tick = max((last for key, _, last in self.lost_segments if key == replaced.table_id), default=0)
+        if lost_tick > max(after_tick, schema.truncated_tick):
+            message = f'a damaged file of shard-{self.shard_id} recorded which rows of "{schema.name}" were replaced'
+            raise DraftmarkError(ErrorCode.UNSUPPORTED, f"{message}; restore the table from a backup, or truncate it")
+        segments, blocks = self._select_rows(replaced.table_id, after_tick, tick)
+
+        def read_copies(predicate: Predicate) -> Iterator[pa.Table]:
+            for segment in segments:
+                yield from segment.read_rows(replaced, after_tick, tick, [SEQUENCE_COLUMN], predicate, [])
+            yield from _read_blocks(replaced, blocks, [SEQUENCE_COLUMN], predicate, [])
+
+        return [LiveRowFilter(read_copies)] if segments or blocks else []
+
     def _buffer_block(self, schema: TableSchema, block: RowBlock) -> None:
         buffer = self._buffers.get(schema.table_id)
         if buffer is None:
@@ -444,6 +508,8 @@ class ShardStore:
         )
 
     def _select_tombstones(self, schema: TableSchema) -> list[AddTombstone]:
+        if is_replaced_table(schema.table_id):  # Its tombstones only purge rows that no view needs.
+            return []
         if self.closed_tick < schema.tombstone_tick:
             message = f'this replica of shard-{self.shard_id} may lack a deletion from table "{schema.name}"'
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
@@ -501,6 +567,10 @@ class ShardStore:
         self._tick_closed.clear()
 
 
+def _get_replaced_tick(schema: TableSchema) -> int:
+    return (schema.primary_key.replaced_tick or schema.tombstone_tick) if schema.primary_key else 0
+
+
 def _forget_archived_records(records: dict[bytes, FinishedRecord], archived: dict[bytes, FinishedRecord]) -> None:
     for key, record in archived.items():
         if records[key] is record:
@@ -517,6 +587,7 @@ def _read_blocks(
     column_names: Sequence[str],
     predicate: Predicate,
     tombstones: Sequence[AddTombstone],
+    column_filters: Sequence[ColumnFilter] = (),
 ) -> Iterator[pa.Table]:
     for run in split_blocks(blocks, limit_chunk_rows(MAX_CHUNK_ROW_COUNT, len(column_names)), MAX_CHUNK_BYTES):
         is_match = np.ones(sum(block.row_count for block in run), np.bool_)
@@ -524,6 +595,9 @@ def _read_blocks(
             check_budget()
             if is_match.any():
                 is_match &= match_rows(conjunct, decode_blocks(schema, run, sorted(collect_columns(conjunct))))
+        for each in column_filters:
+            if is_match.any():
+                is_match &= each.match_values(view_integers(decode_blocks(schema, run, [each.column]), each.column))
         if not is_match.any():
             continue
         selected = [each for each in tombstones if each.through_tick >= run[0].tick]

@@ -62,9 +62,10 @@ def convert_table(
                 queue.append(column)  # A later column may determine the notation.
                 continue
             arrays[column.name] = values
-            if column.name == schema.time_column and values.null_count:
+            if values.null_count and column.name in schema.required_columns:
                 cause = "is NULL" if column.name in inputs else "is missing from the input"
-                raise InvalidValueError(find_first(values.is_null()) or 0, f"the time column {cause}")
+                role = "the time column" if column.name == schema.time_column else "a column of the primary key"
+                raise InvalidValueError(find_first(values.is_null()) or 0, f"{role} {cause}")
     except InvalidValueError as error:
         row_number = error.index + 1 if row_numbers is None else row_numbers[error.index]
         error_type = AmbiguousInputError if error.is_ambiguous else InvalidCellError

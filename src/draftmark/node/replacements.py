@@ -1,0 +1,175 @@
+"""On a shard's primary: finds the rows that a closed tick has replaced, and appends their copies to the log.
+
+The result depends only on the log, and omits the rows that have a copy already. So any primary can continue it.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.ingest.primary_keys import find_losing_rows, find_repeated_keys, hash_keys
+from draftmark.node.replica_host import ReplicaHost
+from draftmark.replaced_rows import (
+    DELETION_COLUMN,
+    REPLACED_TICK_COLUMN,
+    SEQUENCE_COLUMN,
+    TICK_COLUMN,
+    derive_replaced_schema,
+    get_lookup_column,
+)
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import And, Predicate, TextCondition
+from draftmark.storage.column_filters import ColumnFilter, ValueFilter, view_integers
+from draftmark.storage.commands import AppendReplacedRows, encode_entry
+from draftmark.storage.row_blocks import encode_blocks
+from draftmark.storage.shard_store import ShardStore
+from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
+from draftmark.table_sizes import combine_column, compact_dictionary, measure_row_texts, split_by_bytes
+from draftmark.tasks import gather_or_cancel
+
+_MAX_ENTRY_BYTES = 8 << 20  # Of decoded values.
+
+
+def _concatenate_rows(chunks: Iterable[pa.Table]) -> pa.Table | None:
+    """A chunk of a few rows can have the dictionaries of a whole segment."""
+    tables = [
+        pa.table([compact_dictionary(combine_column(each)) for each in rows.columns], rows.column_names)
+        for rows in chunks
+        if rows.num_rows
+    ]
+    return pa.concat_tables(tables).combine_chunks() if tables else None
+
+
+class _Resolution:
+    """One tick of one table. Reads are opened on the event loop, and consumed in a thread."""
+
+    def __init__(self, store: ShardStore, table_id: str) -> None:
+        self._store = store
+        self._table = store.keyed_tables[table_id]
+        self._tick = self._table.unresolved_ticks[0]
+        self._dropped_tick = store.get_dropped_tick(table_id)
+        stored = store.find_stored_schema(table_id) or TableSchema("", (), table_id)  # None if all rows have expired.
+        state = store.get_table_state(replace(stored, deletion_count=0))
+        applied_count = max(self._table.applied_deletion_count, state.purged_count)
+        self._pending_tombstones = [each for each in state.later_tombstones if each.number > applied_count]
+        schema = widen_schema(stored, self._pending_tombstones)
+        self._key, self._lookup_column = schema.primary_key, get_lookup_column(schema)
+        self._replaced_schema = derive_replaced_schema(schema)
+        columns = tuple(replace(each, expression=None) for each in schema.columns)
+        self._schema = TableSchema(schema.name, columns, table_id, schema.time_column, deletion_count=applied_count)
+
+    async def build_entries(self) -> list[bytes]:
+        rows = await self._find_copies() if self._key and self._tick > self._dropped_tick else None
+        return await asyncio.to_thread(self._encode_entries, rows)
+
+    async def _find_copies(self) -> pa.Table | None:
+        assert self._key is not None
+        key, tick = self._key, self._tick
+        names = [*key.list_columns(), SEQUENCE_COLUMN, *[TICK_COLUMN] * bool(self._pending_tombstones)]
+        names = add_tombstone_columns(names, self._pending_tombstones)
+        if (new_rows := await self._read_rows(self._schema, tick - 1, tick, names)) is None:
+            return None
+
+        def join_earlier_rows(chunks: Iterator[pa.Table]) -> pa.Table | None:
+            new_keys = ValueFilter("", hash_keys(key, new_rows))
+            matches = (rows.filter(new_keys.match_values(hash_keys(key, rows))) for rows in chunks)
+            rows = pa.concat_tables(filter(None, [_concatenate_rows(matches), new_rows]))
+            return _concatenate_rows([rows.take(find_repeated_keys(hash_keys(key, rows)))])
+
+        lookup = await asyncio.to_thread(self._create_lookup, new_rows)
+        versions = await self._read_rows(self._schema, self._dropped_tick, tick - 1, names, *lookup, join_earlier_rows)
+        if versions is None:
+            return None
+        filters: list[ColumnFilter] = [ValueFilter(SEQUENCE_COLUMN, view_integers(versions, SEQUENCE_COLUMN))]
+        after_tick = max(self._dropped_tick, self._store.get_dropped_tick(self._replaced_schema.table_id))
+        copies = await self._read_rows(self._replaced_schema, after_tick, tick, [SEQUENCE_COLUMN], And(), filters)
+        if (losers := await asyncio.to_thread(self._select_losers, versions, copies)) is None:
+            return None
+        predicate, filters = await asyncio.to_thread(self._create_lookup, losers)
+        filters.append(ValueFilter(SEQUENCE_COLUMN, view_integers(losers, SEQUENCE_COLUMN)))
+        return await self._read_rows(self._schema, self._dropped_tick, tick, None, predicate, filters)
+
+    async def _read_rows(
+        self,
+        schema: TableSchema,
+        after_tick: int,
+        through_tick: int,
+        names: Sequence[str] | None,
+        predicate: Predicate = And(),  # noqa: B008
+        filters: Sequence[ColumnFilter] = (),
+        collect: Callable[[Iterator[pa.Table]], pa.Table | None] = _concatenate_rows,
+    ) -> pa.Table | None:
+        chunks = self._store.read_rows(schema, after_tick, through_tick, names, predicate, column_filters=filters)
+        return await asyncio.to_thread(collect, chunks)
+
+    def _create_lookup(self, rows: pa.Table) -> tuple[Predicate, list[ColumnFilter]]:
+        """Return the condition that a row has one of the values of `rows` in the column that sorts the segments."""
+        name = self._lookup_column or ""
+        if pa.types.is_dictionary(rows[name].type):
+            return TextCondition(name, "in", tuple(sorted(combine_column(rows[name]).dictionary.to_pylist()))), []
+        return And(), [ValueFilter(name, view_integers(rows, name))]
+
+    def _select_losers(self, versions: pa.Table, copies: pa.Table | None) -> pa.Table | None:
+        """A deleted row loses to any version, and needs a copy while a view may still have it."""
+        assert self._key is not None
+        if copies is not None:
+            has_copy = ValueFilter("", view_integers(copies, SEQUENCE_COLUMN)).match_values
+            versions = versions.filter(~has_copy(view_integers(versions, SEQUENCE_COLUMN)))
+        if not versions.num_rows:
+            return None
+        sequences, is_live = view_integers(versions, SEQUENCE_COLUMN), self._find_deletions(versions) == 0
+        return _concatenate_rows([versions.take(find_losing_rows(self._key, versions, sequences, is_live))])
+
+    def _find_deletions(self, rows: pa.Table) -> np.ndarray:
+        """Return the number of the first pending tombstone that matches each row, or 0."""
+        numbers = np.zeros(rows.num_rows, np.int64)
+        for tombstone in reversed(self._pending_tombstones):
+            numbers[~find_live_rows([tombstone], rows, view_integers(rows, TICK_COLUMN))] = tombstone.number
+        return numbers
+
+    def _encode_entries(self, rows: pa.Table | None) -> list[bytes]:
+        create_command = partial(AppendReplacedRows, self._replaced_schema, self._tick)
+        earlier_count = self._table.replaced_row_count
+        if rows is None:
+            return [encode_entry([create_command(earlier_count, 0, [], True)])]
+        numbers = self._find_deletions(rows)
+        rows = rows.add_column(0, DELETION_COLUMN, pa.array(numbers, mask=numbers == 0))
+        rows = rows.add_column(0, REPLACED_TICK_COLUMN, pa.array(np.full(len(numbers), self._tick)))
+        row_bytes = 8 * rows.num_columns + measure_row_texts(list(map(combine_column, rows.columns)), rows.num_rows)
+        ranges = split_by_bytes(row_bytes, _MAX_ENTRY_BYTES)
+        bounds = np.array([0, *(stop for _, stop in ranges)])
+        blocks = encode_blocks(rows, np.arange(rows.num_rows, dtype=np.uint32), bounds)
+        return [
+            encode_entry([create_command(earlier_count + start, stop - start, columns, stop == rows.num_rows)])
+            for (start, stop), columns in zip(ranges, blocks, strict=True)
+        ]
+
+
+class ReplacementResolver:
+    def __init__(self, host: ReplicaHost) -> None:
+        self._host = host
+        self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._tasks: dict[tuple[int, int], asyncio.Task[None]] = {}  # By shard id and tick.
+
+    async def resolve_ticks(self, shard_id: int, through_tick: int) -> None:
+        """The work outlives a caller's timeout, or a large tick could never finish."""
+        if self._host.get_store(shard_id).list_unresolved_tables(through_tick):
+            if (task := self._tasks.get(key := (shard_id, through_tick))) is None:
+                task = self._tasks[key] = asyncio.create_task(self._resolve_tables(shard_id, through_tick))
+                task.add_done_callback(lambda done: self._tasks.pop(key).cancelled() or done.exception())
+            await asyncio.shield(task)
+
+    async def _resolve_tables(self, shard_id: int, through_tick: int) -> None:
+        async with self._locks[shard_id]:
+            while table_ids := (store := self._host.get_store(shard_id)).list_unresolved_tables(through_tick):
+                resolutions = [_Resolution(store, table_id) for table_id in table_ids]
+                await gather_or_cancel(self._append_copies(shard_id, each) for each in resolutions)
+
+    async def _append_copies(self, shard_id: int, resolution: _Resolution) -> None:
+        for entry in await resolution.build_entries():
+            await self._host.propose(shard_id, entry)
