@@ -11,14 +11,16 @@ import contextlib
 import json
 import math
 import os
+import re
 import shutil
 import statistics
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
@@ -106,7 +108,24 @@ class Sampler:
             return sample | client.get_status()["tables"][self._table_name]
 
 
-def summarize_interval(first: Report, last: Report, outcomes: Sequence[Outcome]) -> Report:
+def summarize_stages(log_directory: Path, start_time_s: float, end_time_s: float) -> dict[str, Report]:
+    """Return the count of each activity that `StageTimer` logged in the range, and each field's mean and maximum."""
+    values: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for line in (line for path in log_directory.glob("*.log") for line in path.read_text().splitlines()):
+        if match := re.search(r'"time":"(.*?)".*"stages of (.*?): (.*?)"', line):
+            is_in_range = start_time_s <= datetime.fromisoformat(match[1]).timestamp() <= end_time_s
+            for name, value in re.findall(r"(\w+)=(\S+)", match[3]) if is_in_range else ():
+                scale = 1e6 if name in ("rows", "bytes") else 1
+                values[match[2]][name].append(float(value) / scale)
+    return {
+        activity: {"n": len(fields["total"])}
+        | {name: f"{statistics.mean(each):.1f}/{max(each):.1f}" for name, each in fields.items()}
+        for activity, fields in sorted(values.items())
+    }
+
+
+def summarize_interval(first: Report, last: Report, outcomes: Sequence[Outcome], ingest_run: IngestRun) -> Report:
+    acknowledged_s, visible_s = ingest_run.visibility_s
     latencies, elapsed_s = summarize_outcomes(outcomes), last["time_s"] - first["time_s"]
     cpu_s = {role: last[role] - first[role] for role in ("gateway", "node", "idle")}
     return {
@@ -116,6 +135,7 @@ def summarize_interval(first: Report, last: Report, outcomes: Sequence[Outcome])
         **{name: last[name] for name in ("window_count", "delta_count")},
         "model_mb": last["model_bytes"] // 10**6,
         "budget_m": last["budget"] / 1e6,
+        "visible_s": visible_s[(first["time_s"] <= acknowledged_s) & (acknowledged_s < last["time_s"])].max(initial=0),
     }
 
 
@@ -168,7 +188,10 @@ def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[
     return summary | {"query_gross": f"{overall['query_gross'] or 0:.3f}"}
 
 
-def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mixes: Sequence[str]) -> Report:
+def run_traffic(directory: Path, plan: LoadPlan, scored_mixes: Sequence[str]) -> Report:
+    """`directory` is that of a `Benchmark`."""
+    target, ingest_target = open_target(directory / "query"), open_target(directory / "ingest")
+    log_directory = directory / "cluster" / "logs"
     table_name, interval_s = plan.dataset.create_generator().schema.name, plan.duration_s / _INTERVAL_COUNT
     timed_queries, schedule = build_schedule(replace(plan, checked_answer_count=0))
     scored_plan = replace(plan, queries_per_s=plan.checked_answer_count / plan.duration_s)
@@ -181,7 +204,7 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mi
         ingest_run = IngestRun(ingest_target, plan.ingest, submit_task)
         futures = submit_schedule(submit_task, target, schedule, plan.mode, process_count)
         scored_futures = {mix: submit_task(send_queries, target, items, "model") for mix, (_, items) in scored.items()}
-        start_s = wait_for_start()
+        start_s, timed_start_time_s = wait_for_start(), time.time() + plan.warmup_s
         sampler, samples = Sampler(target, ingest_target, table_name), []
         for index in range(_INTERVAL_COUNT + 1):
             time.sleep(max(0, start_s + plan.warmup_s + index * interval_s - time.monotonic()))
@@ -196,22 +219,23 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan, scored_mi
         ingest = ingest_run.wait_for_report(start_s)
     outcomes = [outcome for interval in intervals for outcome in interval]
     report = {
+        "classes": summarize_classes(timed_queries, outcomes),
+        "counters": {
+            name: round(count) for name, count in fetch_metrics(target).items() if count and "budget" not in name
+        },
+        **summarize_stages(log_directory, timed_start_time_s, timed_start_time_s + plan.duration_s),
         "intervals": [
-            summarize_interval(*pair, items) for pair, items in zip(pairwise(samples), intervals, strict=True)
+            summarize_interval(*pair, items, ingest_run)
+            for pair, items in zip(pairwise(samples), intervals, strict=True)
         ],
         "total": {
             "queries_per_s": plan.queries_per_s,
             "duration_s": plan.duration_s,
             **Counter(outcome.status for outcome in outcomes),
         }
-        | summarize_interval(samples[0], samples[-1], outcomes)
-        | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "visible_max_ms": ingest["ingest latency"][1]["max_ms"]}
-        | {"memory_gb": psutil.virtual_memory().used / 1e9},
+        | summarize_interval(samples[0], samples[-1], outcomes, ingest_run)
+        | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "memory_gb": psutil.virtual_memory().used / 1e9},
         "costs": summarize_costs(samples, outcomes),
-        "counters": {
-            name: round(count) for name, count in fetch_metrics(target).items() if count and "budget" not in name
-        },
-        "classes": summarize_classes(timed_queries, outcomes),
     }
     for mix, (queries, items) in scored.items():
         kept = [outcome for outcome in scored_futures[mix].result() if items[outcome.query_index].keeps_answer]
@@ -248,17 +272,16 @@ def main() -> None:
         benchmark = Benchmark(Path(name), options)
         with benchmark.run_cluster():
             benchmark.load_table()
-            report = run_traffic(
-                open_target(Path(name, "query")), open_target(Path(name, "ingest")), plan, options.scored_mix
-            )
+            report = run_traffic(Path(name), plan, options.scored_mix)
     if options.json:
         options.json.write_text(json.dumps(report, indent=1))
-    intervals = report.pop("intervals")
-    print(f"cores={os.cpu_count()}", ",".join(intervals[0]), sep="\n")
-    for interval in intervals:
-        print(",".join(f"{round(value, 1):g}" for value in interval.values()))
+    print(f"cores={os.cpu_count()}")
     for title, summary in report.items():
-        print(title, format_summary(summary))
+        if title == "intervals":
+            rows = (",".join(f"{round(value, 1):g}" for value in interval.values()) for interval in summary)
+            print(",".join(summary[0]), *rows, sep="\n")
+        else:
+            print(title, format_summary(summary))
 
 
 if __name__ == "__main__":

@@ -123,6 +123,9 @@ class IngestRun:
         self._futures: Sequence[Future[list[Acknowledgement]]] = [
             submit_task(produce_batches, target, plan, index) for index in range(plan.process_count)
         ]
+        self.visibility_s = np.empty(
+            (2, 0)
+        )  # From `wait_for_report`: when batches were acknowledged, and their delays.
         self._served: list[tuple[str, float]] = [("", 0.0)]
         self._is_finished = threading.Event()
         threading.Thread(target=self._poll_watermark, daemon=True).start()
@@ -149,9 +152,10 @@ class IngestRun:
         visible_s = np.append(served_s, np.inf)[np.searchsorted(watermarks, [batch.watermark for batch in batches])]
         acknowledged_s = np.array([batch.acknowledged_s for batch in batches])
         elapsed_s = float(acknowledged_s.max() - start_s)
+        self.visibility_s = np.array([acknowledged_s, np.maximum(visible_s - acknowledged_s, 0)])
         latencies_s = {
             "sent to acknowledged": acknowledged_s - [batch.sent_s for batch in batches],
-            "acknowledged to visible": np.maximum(visible_s - acknowledged_s, 0),
+            "acknowledged to visible": self.visibility_s[1],
         }
         return {
             "ingest latency": [{"latency": name} | summarize_latencies(values) for name, values in latencies_s.items()],

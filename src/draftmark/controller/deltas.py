@@ -15,6 +15,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, WRITE, CloseTickRequest, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
+from draftmark.stage_timer import StageTimer
 from draftmark.storage.commands import CloseTick, DropRows, encode_entry
 from draftmark.tasks import cancel_tasks, gather_or_cancel
 
@@ -51,8 +52,9 @@ class DeltaCollector:
         self, manifest: Manifest, start: Cut, tick: int, shard_ids: Collection[int]
     ) -> tuple[Cut, list[dict[str, DeltaJob]]]:
         """Return how far each shard is now covered, and each scheduler's jobs for the new rows, by table id."""
-        lag_deadline_s = time.monotonic() + LAG_TIMEOUT_S
+        lag_deadline_s, timer = time.monotonic() + LAG_TIMEOUT_S, StageTimer(logger, "tick")
         row_counts = await self.close_tick(start, tick, shard_ids, manifest.tables.items())
+        timer.end_stage("close")
         if any(row_counts.values()):
             await self._context.topology.refresh()  # The rows may have columns, or tables, that the cache lacks.
         while True:
@@ -68,6 +70,7 @@ class DeltaCollector:
             timeout_s = max(lag_deadline_s - time.monotonic(), _RETURN_TIMEOUT_S)
             results = await gather_or_cancel(self._close_shard(key, tick, tick, timeout_s) for key in suspect_ids)
             if None not in results:
+                timer.log_stages("deltas")
                 return end, scheduled
             await cancel_tasks(job.task for job in jobs)
             for shard_id, result in zip(suspect_ids, results, strict=True):

@@ -17,6 +17,7 @@ from draftmark.gateway.runs.run_files import Run
 from draftmark.gateway.runs.table_runs import RunStore, TableRuns
 from draftmark.gateway.served_view import LoadedManifest, TableModels
 from draftmark.schema import TableSchema
+from draftmark.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.tasks import cancel_tasks
 
@@ -170,7 +171,7 @@ class ModelCache:
     async def _load_table(
         self, loaded: LoadedManifest, table_id: str, table: _Table, schema: TableSchema | None, budget_bytes: float
     ) -> None:
-        view = loaded.manifest.tables[table_id]
+        view, timer = loaded.manifest.tables[table_id], StageTimer(logger, "table load")
         digests = _list_digests(records := table.list_available_records(view))
         try:
             async with table.lock:
@@ -179,7 +180,9 @@ class ModelCache:
                 if (models := table.latest) is None or models.digests != digests:
                     files = self._list_files(loaded.manifest, view, records, budget_bytes)
                     max_inline_cost_s = planning.MAX_INLINE_COST_S / max(len(loaded.loading_table_ids), 1)
+                    timer.end_stage("lock")
                     runs = await table.runs.load_cover(files, self._tick, max_inline_cost_s)
+                    timer.end_stage("cover")
                     models = TableModels(digests, runs, await table.runs.load_dictionaries(runs))
                     table.latest, table.files, table.is_compact = models, files, False
                 if schema is not None:
@@ -189,6 +192,7 @@ class ModelCache:
                         # Queries on this table repeat the attempt and report the error; other tables are unaffected.
                         logger.exception("building the model set of table %s failed", schema.name)
                 loaded.set_table(table_id, models)
+                timer.log_stages("bind", runs=len(models.runs))
         except Exception as error:
             _log_failure(f"loading the models of table {table_id}", error)
         finally:

@@ -43,6 +43,7 @@ from draftmark.node.report_collector import ReportCollector
 from draftmark.node.report_messages import AssembleRequest, FitTask, PilotTask
 from draftmark.node.training_memory import MemoryBudget, estimate_task_bytes, is_rebuild
 from draftmark.node.training_threads import create_delta_executors, create_training_executor
+from draftmark.stage_timer import StageTimer
 from draftmark.storage.commands import AddTombstone, decode_entry
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
@@ -159,12 +160,15 @@ class ModelBuilder:
         started_at_s, report_format = time.monotonic(), self._create_format(True, limits.level)
         if request.is_large and started_at_s < self._reduces_deltas_until_s:
             report_format = msgspec.structs.replace(report_format, host_count=SETTINGS.max_full_host_count + 1)
+        timer = StageTimer(logger, "delta")
         contents = await self._delta_fetcher.fetch_deltas(request, FitTask(job.plan, report_format))
+        timer.end_stage("reports")
         reports = [EncodedFile(content, shared) for content in contents]
         synopses: Iterable[Synopsis] = map(EncodedFile.decode_synopsis, reports)
         if request.is_large and not self._has_many_hosts():  # Decoding is most of the merger's time.
             decodings = (self._compute(request, each.decode_synopsis) for each in reports)
             synopses = await gather_bounded(decodings, _MAX_PARALLEL_FILE_COUNT)
+            timer.end_stage("decode")
 
         def build_file() -> Built:
             if len(contents) == 1:  # It is lossless, and has the format of a file.
@@ -173,6 +177,7 @@ class ModelBuilder:
             return _finish_file(request, shared, limits, 0, merge_synopses(synopses, set_plans) if contents else None)
 
         built = await self._compute(request, build_file)
+        timer.log_stages("file", rows=request.row_count, bytes=len(built[0]))
         if request.is_large and (duration_s := time.monotonic() - started_at_s) > _SLOW_DELTA_S:
             logger.info(
                 "a delta of %d rows took %.1f s, so the next ones have less detail", request.row_count, duration_s
@@ -219,8 +224,11 @@ class ModelBuilder:
     async def _attach_deltas(
         self, request: BuildModelRequest, job: BuildWindow, shared: SharedPlan, limits: FileLimits
     ) -> BuildResult:
+        timer = StageTimer(logger, "window")
         add_all = await self._collect_reports(request, shared, FitTask(job.plan, self._create_format(False)))
+        timer.end_stage("reports")
         report = _verify_row_count(request, await self._compute(request, add_all))
+        timer.end_stage("sum")
         if self._has_many_hosts():
             content = await self._compute(
                 request, files.encode_file, report, shared, False, secrets.randbits(64), SETTINGS
@@ -228,9 +236,11 @@ class ModelBuilder:
             del report
             return await self._assemble_file(request, job.deltas, content, limits)
         deltas = await self._download_files(request, job.deltas)
-        finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
-        attach = functools.partial(files.attach_deltas, report, deltas, shared, limits.level)
-        return await self._store_result(await self._compute(request, lambda: finish(attach())))
+        window = await self._compute(request, files.attach_deltas, report, deltas, shared, limits.level)
+        timer.end_stage("sample")
+        built = await self._compute(request, _finish_file, request, shared, limits, secrets.randbits(64), window)
+        timer.log_stages("file", rows=request.row_count, bytes=len(built[0]))
+        return await self._store_result(built)
 
     def _has_many_hosts(self) -> bool:
         return self._context.topology.count_hosts() > SETTINGS.max_full_host_count

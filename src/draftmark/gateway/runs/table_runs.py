@@ -6,6 +6,7 @@ lock, and the others map the result. So any process may die or pause, and a rest
 
 import asyncio
 import contextlib
+import logging
 import time
 import weakref
 from collections.abc import Callable, Sequence
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
-from draftmark.controller.view import join_ranges
+from draftmark.controller.view import ModelKind, join_ranges
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.host_cache import HostCache
 from draftmark.gateway.runs.building import BuildRequest
@@ -30,8 +31,11 @@ from draftmark.gateway.runs.run_files import (
 from draftmark.gateway.runs.workers import WorkerPool
 from draftmark.model.container import list_file_parts
 from draftmark.model.estimation.table_view import Dictionary, unite_listed_dictionaries
+from draftmark.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.tasks import cancel_tasks, gather_or_cancel
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -142,15 +146,19 @@ class TableRuns:
         indices = {digest: index for index, digest in enumerate(plans, len(records))}
         request = BuildRequest(info, tuple(indices[record.plan.digest] if record.plan else None for record in records))
         references, is_builder = [*(record.file for record in records if record.file), *plans.values()], False
+        timer = StageTimer(logger, "delta run" if records[0].kind is ModelKind.DELTA else "window run")
 
         async def build_run() -> memoryview:
             nonlocal is_builder
             is_builder, contents = True, await gather_or_cancel(map(self._read_model_file, references))
+            timer.end_stage("fetch")
             try:
                 return await store.workers.build_run(store.executors[is_long], request, contents, cost_s)
             except Exception:
                 self.failed_digests.update(info.digests)
                 raise
+            finally:
+                timer.end_stage("build")
 
         if store.built_at_s < store.yielded_at_s > time.monotonic() - _RECENT_BUILD_S:
             await asyncio.sleep(_TAKEOVER_DELAY_S)
@@ -160,6 +168,7 @@ class TableRuns:
             content = await store.cache.get_file(store.directory, key, size_bytes, build_run)
         if is_builder:
             store.built_at_s = time.monotonic()
+            timer.log_stages("write", bytes=files.count_file_bytes(job.span))
         else:
             store.yielded_at_s = time.monotonic()
         self.failed_digests.difference_update(reference.digest for reference in references)
