@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.coding import tiers
 from draftmark.model.coding.reference import create_reference
 from draftmark.model.coding.synopsis_format import (
     LOSSLESS,
@@ -157,6 +158,21 @@ def test_reference_of_another_table_costs_only_bits():
     other = fit_rows(schema, rows)
     round_trip(fit_example(), DITHERED, create_reference(other))
     round_trip(other, DITHERED, create_reference(fit_example()))
+
+
+def test_few_of_many_known_strata_round_trip_without_a_number_for_each(monkeypatch):
+    synopsis, dense_counts = fit_example(), []
+
+    def add_absent_strata(tier_codes):
+        codes = np.hstack(tier_codes).repeat(100, axis=1)
+        codes[0] += np.arange(codes.shape[1], dtype=np.int32) % 100 * 1000
+        return [codes]
+
+    strata = {each.columns: add_absent_strata([t.codes for t in each.tiers]) for each in synopsis.stratum_sets[1:]}
+    reference, code_rows = create_reference(synopsis, strata), tiers.code_stratum_rows
+    monkeypatch.setattr(tiers, "code_stratum_rows", lambda *each: dense_counts.append(len(each[1])) or code_rows(*each))
+    round_trip(synopsis, DITHERED, reference)
+    assert max(dense_counts, default=0) <= 101 < max(tier.codes.shape[1] for tier in list_tiers(synopsis))
 
 
 def test_strata_keep_their_order_under_any_reference():

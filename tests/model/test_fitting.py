@@ -47,6 +47,16 @@ def test_rows_that_the_plan_did_not_see_equal_reference(name, pilot_row_count, m
         check_synopsis(fit_synopsis(schema, each, [rows[:5], rows[5:5], rows[5:]], 8, 2), rows)
 
 
+@pytest.mark.parametrize("added_count", [0, 4, 8, 12, 16, 20, 28])
+def test_every_number_of_moment_vectors_equals_reference(added_count):
+    random = np.random.default_rng(added_count)
+    added = {f"value_{index}": random.normal(index, 1, 3000) for index in range(added_count)}
+    schema, rows = create_table(draw_columns(random, 3000) | added)
+    plan = plan_rows(schema, rows)
+    assert len(plan.moments) == 5 + added_count
+    check_synopsis(fit_synopsis(schema, plan, [rows], 8, 2), rows)
+
+
 @pytest.mark.parametrize("row_count", [0, 1, 8192])
 def test_small_table_is_kept_whole(row_count):
     schema, rows = create_table(draw_columns(np.random.default_rng(3), row_count))

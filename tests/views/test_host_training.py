@@ -48,6 +48,15 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
     assert all(len({hosts[source.node_id] for source in group}) == 1 for group in groups)
 
 
+def test_training_nodes_read_their_own_replicas():
+    hosts = {f"node-{index}": "host" for index in range(30)}
+    candidates = [[RowSource(f"node-{(shard + offset) % 30}", shard) for offset in range(3)] for shard in range(30)]
+    groups = group_sources(candidates, hosts, 10**9, slot_count=10, controller_id="node-0")
+    assert [len({source.node_id for source in group}) for group in groups] == [1] * 10
+    assert sorted(source.rows for group in groups for source in group) == list(range(30))
+    assert len({group[0].node_id for group in groups} - {"node-0"}) == 10
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="other systems have no priority per thread")
 @pytest.mark.parametrize(
     ("queue", "slot_count", "expected_niceness"),

@@ -5,8 +5,9 @@ group share a host, so no row crosses the network.
 """
 
 import heapq
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 
 from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT
 from draftmark.coordinator.topology import Topology
@@ -23,26 +24,37 @@ def group_sources(
     candidates: Candidates, hosts: Mapping[str, str], row_count: int, slot_count: int, controller_id: str
 ) -> list[Group]:
     """Return at most `slot_count` groups for each host; fewer if that gives each more of the `row_count` rows."""
-    sources_by_host: dict[str, list[RowSource]] = defaultdict(list)
-    for preferred, *_ in candidates:
-        sources_by_host[hosts[preferred.node_id]].append(preferred)
-    if len(sources_by_host) > max(MAX_SPREAD_HOST_COUNT, row_count / _MIN_SPREAD_HOST_ROW_COUNT):
-        sources_by_host, slot_count = _cover_with_few_hosts(candidates, hosts), 1
+    shards_by_host: dict[str, list[int]] = defaultdict(list)
+    for index, (preferred, *_) in enumerate(candidates):
+        shards_by_host[hosts[preferred.node_id]].append(index)
+    if len(shards_by_host) > max(MAX_SPREAD_HOST_COUNT, row_count / _MIN_SPREAD_HOST_ROW_COUNT):
+        host_ids = {index: [hosts[each.node_id] for each in sources] for index, sources in enumerate(candidates)}
+        shards_by_host, slot_count = cover_shards(host_ids), 1
     groups: list[Group] = []
-    for sources in sources_by_host.values():
-        sources.sort(key=lambda source: source.node_id == controller_id)  # Its event loop paces the watermark.
-        full_group_count = row_count * len(sources) // (len(candidates) * _MIN_GROUP_ROW_COUNT)
-        group_count = max(1, min(slot_count, len(sources), full_group_count))
-        groups += [tuple(sources[first::group_count]) for first in range(group_count)]
+    for host_id, indices in shards_by_host.items():
+        replicas = [[each for each in candidates[index] if hosts[each.node_id] == host_id] for index in indices]
+        full_group_count = row_count * len(indices) // (len(candidates) * _MIN_GROUP_ROW_COUNT)
+        groups += _divide_shards(replicas, max(1, min(slot_count, len(indices), full_group_count)), controller_id)
     return groups
 
 
-def _cover_with_few_hosts(candidates: Candidates, hosts: Mapping[str, str]) -> dict[str, list[RowSource]]:
-    cover = cover_shards({index: [hosts[each.node_id] for each in sources] for index, sources in enumerate(candidates)})
-    return {
-        host_id: [next(each for each in candidates[index] if hosts[each.node_id] == host_id) for index in indices]
-        for host_id, indices in cover.items()
-    }
+def _divide_shards(candidates: Candidates, group_count: int, controller_id: str) -> list[Group]:
+    """Return groups of equal size. A training node reads its own replicas if it can, since sending rows costs CPU."""
+    remaining, groups, task_counts = dict(enumerate(candidates)), [], Counter[str]()
+    sizes = [len(candidates[first::group_count]) for first in range(group_count)]
+    for size in sizes:
+        own_sources: dict[str, dict[int, RowSource]] = defaultdict(dict)
+        for index, sources in remaining.items():
+            for source in sources:
+                if len(own_sources[source.node_id]) < size:
+                    own_sources[source.node_id][index] = source
+        # The controller's event loop paces the watermark.
+        ranks = {key: (task_counts[key], key == controller_id, -len(own)) for key, own in own_sources.items()}
+        task_counts[node_id := min(ranks, key=ranks.__getitem__)] += 1
+        groups.append(own_sources[node_id].values())
+        remaining = {index: sources for index, sources in remaining.items() if index not in own_sources[node_id]}
+    others = (preferred for preferred, *_ in remaining.values())
+    return [(*group, *islice(others, size - len(group))) for group, size in zip(groups, sizes, strict=True)]
 
 
 def cover_shards(holder_ids: Mapping[int, Sequence[str]]) -> dict[str, list[int]]:

@@ -14,6 +14,7 @@ from draftmark.model.synopsis.parts import Grid, Moment, Synopsis, Tier
 
 _NOISE_FRACTION_BITS = 5
 _MIN_ROUNDED_STRATUM_COUNT = 12  # The extremes of a smaller tier stay exact.
+_MIN_SPARSE_MEAN_GAP = 64
 _ONE_ENTRY = np.arange(2)  # The offsets of the entries of totals.
 _MIN_NOISE, _MAX_NOISE = 1e-200, 1e200
 
@@ -28,6 +29,10 @@ class Precision(NamedTuple):
 
 def has_rounded_extremes(tier: Tier, totals_precision: float) -> bool:
     return tier.extremes is not None and len(tier.extremes) >= _MIN_ROUNDED_STRATUM_COUNT and totals_precision > 0
+
+
+def _is_sparse(indices: np.ndarray) -> bool:
+    return len(indices) > 0 and indices[-1] - indices[0] > _MIN_SPARSE_MEAN_GAP * len(indices)
 
 
 class TierCoder:
@@ -69,10 +74,7 @@ class TierCoder:
         return counts
 
     def _code_strata(self, strata: KnownStrata, codes: np.ndarray, row_counts: np.ndarray) -> np.ndarray:
-        """Code `codes` and `row_counts`, and return the strata's indices in `strata`.
-
-        Each known stratum in a range has one number, which is 0 if the tier lacks it. The new strata follow.
-        """
+        """Code `codes` and `row_counts`, and return the strata's indices in `strata`. Known strata come first."""
         coder, unknown_index = self._coder, len(strata.row_counts)
         indices = (
             np.full(len(row_counts), unknown_index) if coder.is_decoding else strata.stratum_index.find_strata(codes)
@@ -82,26 +84,45 @@ class TierCoder:
         if coder.code_parameter(displacements.any()):
             code_table(coder, [displacements])
             order = displacements + np.arange(len(order))
-        known_count = coder.code_parameter(np.count_nonzero(indices < unknown_index))
-        known, new = order[:known_count], order[known_count:]
-        if known_count:
-            first, last = coder.code_parameter(indices[known[0]]), coder.code_parameter(indices[known[-1]])
-            rates, numbers = strata.row_counts[first : last + 1], np.zeros(last + 1 - first, np.int64)
-            if not coder.is_decoding:
-                numbers[indices[known] - first] = row_counts[known] + (row_counts[known] >= 0)
-            factor = coder.code_parameter(row_counts[known].sum()) / rates.sum()
-            code_stratum_rows(coder.reserve_stream(len(rates)), numbers, rates, factor)
+        known_count = int(np.count_nonzero(indices < unknown_index))
+        is_sparse = not coder.is_decoding and _is_sparse(indices[order[:known_count]])
+        signed_count = coder.code_parameter(-known_count if is_sparse else known_count)
+        known, new = order[: abs(signed_count)], order[abs(signed_count) :]
+        if signed_count:
+            code_known_strata = self._code_sparse_strata if signed_count < 0 else self._code_dense_strata
+            indices[known], row_counts[known] = code_known_strata(strata, indices[known], row_counts[known])
             if coder.is_decoding:
-                present = np.flatnonzero(numbers != 0)
-                indices[known], row_counts[known] = first + present, numbers[present] - (numbers[present] > 0)
-                for column, known_codes in zip(codes, strata.codes, strict=True):
-                    column[known] = known_codes[first + present]
+                codes[:, known] = strata.codes.take(indices[known], axis=1)
         if len(new):
             table = np.vstack([codes[:, new], row_counts[new]])
             code_table(coder, list(table))
             if coder.is_decoding:
                 codes[:, new], row_counts[new] = table[:-1], table[-1]
         return indices
+
+    def _code_dense_strata(
+        self, strata: KnownStrata, indices: np.ndarray, row_counts: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Each known stratum in the range of the ascending `indices` has one number, which is 0 if it is absent."""
+        coder = self._coder
+        first, last = coder.code_parameter(indices[0]), coder.code_parameter(indices[-1])
+        rates, numbers = strata.row_counts[first : last + 1], np.zeros(last + 1 - first, np.int64)
+        if not coder.is_decoding:
+            numbers[indices - first] = row_counts + (row_counts >= 0)
+        factor = coder.code_parameter(row_counts.sum()) / rates.sum()
+        code_stratum_rows(coder.reserve_stream(len(rates)), numbers, rates, factor)
+        if not coder.is_decoding:
+            return indices, row_counts
+        present = np.flatnonzero(numbers != 0)
+        return first + present, numbers[present] - (numbers[present] > 0)
+
+    def _code_sparse_strata(
+        self, strata: KnownStrata, indices: np.ndarray, row_counts: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Code the gaps between the ascending `indices`, so that the time does not grow with the absent strata."""
+        gaps = np.diff(indices, prepend=0)
+        code_table(self._coder, [gaps, row_counts])
+        return gaps.cumsum(), row_counts
 
     def _code_row_counts(self, grid: Grid, counts: np.ndarray, row_counts: np.ndarray, offsets: np.ndarray) -> None:
         """Code the buckets of `grid`, and `counts`, whose ranges of `offsets` should each add to `row_counts`."""

@@ -12,7 +12,7 @@ from draftmark.model.fitting.builder import SynopsisBuilder
 from draftmark.model.fitting.columns import read_arrays, read_measures, read_numbers, take_items
 from draftmark.model.fitting.kernels import RowBlock
 from draftmark.model.fitting.plan import Plan
-from draftmark.model.fitting.sketches import SketchFolder
+from draftmark.model.fitting.sketches import SketchFolder, index_hours
 from draftmark.model.synopsis.parts import NULL_CODE, Moment, Sample, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
 from draftmark.model.vectors import allocate_aligned
@@ -85,8 +85,10 @@ class _RowFolder:
             bins[name] = take_items(find_bins(builder.edges[name], all_codes, all_codes != NULL_CODE), codes[name])
         time_column = self._schema.time_column
         times = read_numbers(arrays[time_column] if time_column else pa.array(np.zeros(row_count, np.int64)))[0]
-        for folder in self._sketch_folders:
-            folder.add_rows(arrays, times)
+        if self._sketch_folders:
+            row_times = index_hours(times)
+            for folder in self._sketch_folders:
+                folder.add_rows(arrays, row_times)
         block = self._create_block(times, measures, [bins[name] for name in builder.edges])
         for columns, stratum_set in list(builder.sets.items()):
             stratum_set.add_rows(block, [codes[name] for name in columns])

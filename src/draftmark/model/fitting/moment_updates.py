@@ -9,7 +9,6 @@ from numba.extending import models, register_model
 from draftmark.model.vectors import compile_intrinsic
 
 VECTOR_LENGTH = 4
-_VECTOR = ir.VectorType(ir.DoubleType(), VECTOR_LENGTH)
 
 
 class _MomentsType(types.Type):
@@ -21,11 +20,14 @@ class _MomentsType(types.Type):
 @register_model(_MomentsType)
 class _MomentsModel(models.PrimitiveModel):
     def __init__(self, manager: Any, moments_type: _MomentsType) -> None:
-        super().__init__(manager, moments_type, ir.ArrayType(_VECTOR, moments_type.vector_count))
+        factor = 2 - moments_type.vector_count % 2  # A pair of vectors is one cache line, and one AVX-512 register.
+        register_type = ir.VectorType(ir.DoubleType(), factor * VECTOR_LENGTH)
+        super().__init__(manager, moments_type, ir.ArrayType(register_type, moments_type.vector_count // factor))
 
 
-def _locate_vector(builder: Any, address: Any, index: int) -> Any:
-    return builder.gep(builder.inttoptr(address, _VECTOR.as_pointer()), [ir.IntType(32)(index)])
+def _locate_registers(builder: Any, address: Any, array_type: Any) -> list[Any]:
+    first = builder.inttoptr(address, array_type.element.as_pointer())
+    return [builder.gep(first, [ir.IntType(32)(index)]) for index in range(array_type.count)]
 
 
 @compile_intrinsic
@@ -34,9 +36,8 @@ def load_moments(typing_context: Any, address: Any, vector_count: Any) -> Any:
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         moments = context.get_value_type(signature.return_type)(None)
-        for index in range(vector_count.literal_value):
-            vector = builder.load(_locate_vector(builder, arguments[0], index), align=8)
-            moments = builder.insert_value(moments, vector, index)
+        for index, pointer in enumerate(_locate_registers(builder, arguments[0], moments.type)):
+            moments = builder.insert_value(moments, builder.load(pointer, align=8), index)
         return moments
 
     if isinstance(vector_count, types.IntegerLiteral):
@@ -50,8 +51,7 @@ def _define_update(combine: Any) -> Any:
     @compile_intrinsic
     def update_moments(typing_context: Any, address: Any, moments: Any) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-            for index in range(moments.vector_count):
-                pointer = _locate_vector(builder, arguments[0], index)
+            for index, pointer in enumerate(_locate_registers(builder, arguments[0], arguments[1].type)):
                 old, new = builder.load(pointer, align=8), builder.extract_value(arguments[1], index)
                 builder.store(combine(builder, old, new), pointer, align=8)
 
@@ -61,7 +61,7 @@ def _define_update(combine: Any) -> Any:
 
 
 def _add_values(builder: Any, old: Any, new: Any) -> Any:
-    return builder.fadd(old, builder.select(builder.fcmp_ordered("==", new, new), new, _VECTOR(None)))
+    return builder.fadd(old, builder.select(builder.fcmp_ordered("==", new, new), new, new.type(None)))
 
 
 add_moments = _define_update(_add_values)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -10,8 +10,10 @@ from datasketches import hll_sketch, hll_union
 from msgspec.structs import replace
 
 from draftmark.model.fitting.plan import SketchPlan
+from draftmark.model.fitting.time_buckets import HOUR
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.model.synopsis.sketches import LOG_REGISTER_COUNT, SketchCell, SketchSet, add_cells, update_sketch
+from draftmark.sorting import sort_by_key
 from draftmark.sql.arrays import encode_groups
 
 MAX_BUCKET_COUNT, MAX_CELL_COUNT = 1024, 4096  # Of one set. They limit the memory and the time of a query.
@@ -61,6 +63,19 @@ def _merge_cells(cells: Sequence[SketchCell], min_unit_index: int = 0) -> list[S
     return list(map(_unite_cells, groups.values()))
 
 
+class RowTimes(NamedTuple):
+    """The times of a block of rows, which all of its sets share."""
+
+    values: np.ndarray
+    hour_starts: np.ndarray  # Distinct.
+    hour_indices: np.ndarray  # [row]
+
+
+def index_hours(times: np.ndarray) -> RowTimes:
+    hours = pa.array(times // HOUR).dictionary_encode()
+    return RowTimes(times, hours.dictionary.to_numpy() * HOUR, hours.indices.to_numpy().astype(np.int64))
+
+
 class SketchFolder:
     """Folds rows into the cells of one set."""
 
@@ -70,20 +85,30 @@ class SketchFolder:
         self._finer_cells: list[SketchCell] = []
         self._buckets: list[set[int]] = [set() for _ in range(_WHOLE_UNIT + 1)]
 
-    def add_rows(self, arrays: dict[str, pa.Array], times: np.ndarray) -> None:
-        self._row_count += len(times)
-        keys = [arrays[self._plan.key_column]] if self._plan.key_column else []
-        self._keys.update(keys[0].unique()[: 2 * MAX_KEY_COUNT + 1].to_pylist() if keys else [None])
+    def add_rows(self, arrays: dict[str, pa.Array], times: RowTimes) -> None:
+        self._row_count += (row_count := len(times.values))
         if self._has_too_many_keys():
             return
-        codes, first_rows = encode_groups([pa.array(buckets := self._assign_buckets(times)), *keys], len(times))
-        order, starts = codes.astype(np.int16).argsort(kind="stable"), np.append(0, np.bincount(codes).cumsum())
-        values, times = arrays[self._plan.column].take(order), times.take(order)
-        cell_keys = keys[0].take(first_rows).to_pylist() if keys else [None] * len(first_rows)
-        for bucket, key, start, stop in zip(buckets[first_rows].tolist(), cell_keys, starts, starts[1:], strict=False):
-            own_values = values[start:stop]
+        key_columns = [arrays[self._plan.key_column]] if self._plan.key_column else []
+        key_codes, key_rows = encode_groups(key_columns, row_count)
+        keys = key_columns[0].take(key_rows[: 2 * MAX_KEY_COUNT + 1]).to_pylist() if key_columns else [None]
+        self._keys.update(keys)
+        if self._has_too_many_keys():
+            return
+        buckets, hour_buckets = np.unique(self._assign_buckets(times.hour_starts), return_inverse=True)
+        codes = ((hour_buckets * len(keys)).take(times.hour_indices) + key_codes).astype(np.int32)
+        order, starts = sort_by_key(codes, len(buckets) * len(keys))
+        used = np.flatnonzero(np.diff(starts))
+        values, sorted_times = arrays[self._plan.column].take(order), times.values.take(order)
+        limits = (function.reduceat(sorted_times, starts[used]) for function in (np.minimum, np.maximum))
+        for code, first_time, last_time in np.column_stack([used, *limits]).tolist():
+            own_values, bucket, key = (
+                values[starts[code] : starts[code + 1]],
+                buckets[code // len(keys)],
+                keys[code % len(keys)],
+            )
             if value_count := len(own_values) - own_values.null_count:
-                cell = SketchCell(int(times[start:stop].min()), int(times[start:stop].max()), key, value_count, b"")
+                cell = SketchCell(first_time, last_time, key, value_count, b"")
                 earlier, sketch = self._cells.get((bucket, key)) or (None, hll_sketch(LOG_REGISTER_COUNT))
                 update_sketch(sketch, own_values)
                 self._cells[bucket, key] = _unite_cells([earlier, cell]) if earlier else cell, sketch
@@ -91,15 +116,13 @@ class SketchFolder:
     def _has_too_many_keys(self) -> bool:
         return len(self._keys) > 2 * MAX_KEY_COUNT
 
-    def _assign_buckets(self, times: np.ndarray) -> np.ndarray:
-        """Return the buckets of `times`, in the finest unit in which all rows so far keep the planned cell count."""
-        hours, indices = np.unique(_find_buckets(times, 0), return_inverse=True)
-        hour_times = hours.view("datetime64[h]").astype("datetime64[us]").view(np.int64)
+    def _assign_buckets(self, hour_times: np.ndarray) -> np.ndarray:
+        """Return the buckets of `hour_times`, in the finest unit in which all rows keep the planned cell count."""
         for unit_index in range(self._unit_index, _WHOLE_UNIT + 1):
             self._buckets[unit_index].update(_find_buckets(hour_times, unit_index).tolist())
         while len(self._buckets[self._unit_index]) > max(self._plan.max_cell_count // len(self._keys), 1):
             self._finer_cells, self._cells, self._unit_index = self._list_cells(), {}, self._unit_index + 1
-        return _find_buckets(hour_times, self._unit_index).take(indices)
+        return _find_buckets(hour_times, self._unit_index)
 
     def _list_cells(self) -> list[SketchCell]:
         cells = [replace(cell, content=sketch.serialize_compact()) for cell, sketch in self._cells.values()]
