@@ -4,6 +4,8 @@ import pyarrow as pa
 
 WRITE_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)  # Without options, each stream reads the environment.
 
+_END_OF_STREAM = memoryview(b"\xff\xff\xff\xff\0\0\0\0")
+
 
 class _BufferList(list[bytes | pa.Buffer]):
     """A file that keeps references to the buffers written to it."""
@@ -18,10 +20,20 @@ def encode_stream(rows: pa.Table | pa.RecordBatch) -> pa.Buffer:
     return sink.getvalue()
 
 
-def encode_stream_bytes(rows: pa.Table) -> bytes:
-    """Like `encode_stream`, but copies the rows only once. Each buffer acquires the GIL, so use it for large tables."""
+def list_stream_buffers(rows: pa.Table) -> list[bytes | pa.Buffer]:
+    """Like `encode_stream`, but copies no rows. Each buffer acquires the GIL, so use it for large tables."""
     _write_stream(buffers := _BufferList(), rows)
-    return b"".join(buffers)
+    return buffers
+
+
+def encode_stream_bytes(rows: pa.Table) -> bytes:
+    return b"".join(list_stream_buffers(rows))
+
+
+def encode_messages(rows: pa.Table, schema: pa.Schema) -> list[memoryview]:
+    """Return the stream of `rows` under `schema`, fastest for few rows. No column may be dictionary-encoded."""
+    batches = [memoryview(batch.serialize()) for batch in rows.to_batches()]
+    return [memoryview(schema.serialize()), *batches, _END_OF_STREAM]
 
 
 def _write_stream(sink: pa.NativeFile | _BufferList, rows: pa.Table | pa.RecordBatch) -> None:

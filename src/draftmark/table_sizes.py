@@ -20,6 +20,12 @@ def measure_table(table: pa.Table) -> int:
     return sum(map(pa.ChunkedArray.get_total_buffer_size, table.columns))
 
 
+def estimate_table_bytes(table: pa.Table) -> int:
+    """Like `measure_table`, but cheaper: below MAX_SLICE_BYTES, a buffer that columns share may count only once."""
+    size_bytes = table.get_total_buffer_size()
+    return size_bytes if size_bytes * table.num_columns <= MAX_SLICE_BYTES else measure_table(table)
+
+
 def measure_decoded_array(values: pa.Array) -> int:
     """Return the size that `values` has with its texts copied out of their dictionary."""
     if not pa.types.is_dictionary(values.type):
@@ -57,7 +63,9 @@ def compact_dictionary(values: pa.Array) -> pa.Array:
 def count_slice_rows(table: pa.Table, start: int, max_size_bytes: int = MAX_SLICE_BYTES) -> int:
     """Return a number of rows from `start` that fit in `max_size_bytes`, or 1 if that row alone does not."""
     row_count = min(table.num_rows - start, max_size_bytes // (8 * max(table.num_columns, 1)))
-    if row_count == table.num_rows and measure_table(table) <= max_size_bytes:
+    if row_count == table.num_rows and (
+        table.get_total_buffer_size() * table.num_columns <= max_size_bytes or measure_table(table) <= max_size_bytes
+    ):
         return row_count  # Spares a small result the cost of `nbytes`.
     while row_count > 1 and (size_bytes := table.slice(start, row_count).nbytes) > max_size_bytes:
         row_count = int(0.9 * row_count * max_size_bytes / size_bytes)

@@ -77,3 +77,35 @@ def test_all_types_and_nulls_are_lossless(repeat_count):
         [None] + ["2027-01-05"] * 4,
     )
     assert decode_rows(table) == [list(row) for row in zip(*columns, strict=True)] * repeat_count
+
+
+@pytest.mark.parametrize("time_zone", [None, "UTC"])
+def test_dates_and_timestamps_of_all_years_equal_those_of_python(time_zone):
+    random = np.random.default_rng(0)
+    days = np.concatenate(
+        [[-719_162, 2_932_896], np.arange(10_500, 12_000), random.integers(-719_162, 2_932_896, 5000)]
+    )
+    times_us = (days * 86_400 + random.integers(0, 86_400, len(days))) * 10**6 + (days % 50 == 0)
+    times = pa.array(times_us, pa.timestamp("us"))
+    table = pa.table(
+        {"date": pa.array(days.astype(np.int32), pa.date32()), "time": times.cast(pa.timestamp("us", time_zone))}
+    )
+    suffix = "Z" if time_zone else ""
+    expected = [[time.date().isoformat(), time.isoformat() + suffix] for time in times.to_pylist()]
+    assert decode_rows(table.slice(1)) == expected[1:]
+    assert decode_rows(table.slice(0, 300)) == expected[:300]
+
+
+def test_sliced_columns_keep_their_nulls():
+    columns = {
+        "boolean": [True, None, False],
+        "null": [None] * 3,
+        "empty": ["", "", None],
+        "small": [1e-9, 2.5, None],
+        "text": ["a", 'b"', "c"],
+    }
+    table = pa.table({name: values * 101 for name, values in columns.items()})
+    table = table.append_column("all_null", pa.nulls(303, pa.string())).append_column(
+        "int32", pa.array(range(303), pa.int32())
+    )
+    assert decode_rows(table.slice(11)) == [list(row.values()) for row in table.slice(11).to_pylist()]

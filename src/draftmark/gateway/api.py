@@ -16,7 +16,7 @@ from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.views import ViewDefinition
-from draftmark.table_sizes import measure_table
+from draftmark.table_sizes import estimate_table_bytes
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
 DEFAULT_MAX_ERROR = 0.02
@@ -72,11 +72,11 @@ class QueryResult:
     schema_id: str | None = None  # Changes when a table of the query, or its set of columns, does.
     time_bucket_us: int | None = None
     # Buffers by content type. It is None unless the result is cached and has been requested again.
-    encoded_bodies: dict[bytes, list[Any]] | None = field(default=None, compare=False)
+    encoded_bodies: dict[bytes, Sequence[Any]] | None = field(default=None, compare=False)
 
     @cached_property
     def table_bytes(self) -> int:
-        return measure_table(self.table)
+        return estimate_table_bytes(self.table)
 
     @cached_property
     def size_bytes(self) -> int:

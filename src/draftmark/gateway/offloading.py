@@ -72,7 +72,7 @@ class QueryOffloader:
         self._execute_locally = execute_locally
         self._counter = Counter("draftmark_offloaded_queries", "Queries sent to another gateway", registry=registry)
         self._client = RpcClient(config.secret)
-        self._sibling_indices: list[int] = []
+        self._sibling_indices: list[int] | None = None  # Listed on demand, once for each sample.
         self._suspected_until_s: dict[int, float] = {}
         self._accepted_tasks: dict[int, asyncio.Task[object] | None] = {}
         self._offloaded_count = 0
@@ -111,15 +111,17 @@ class QueryOffloader:
         return result
 
     def _remove_sibling(self, index: int) -> None:
-        self._sibling_indices = [other for other in self._sibling_indices if other != index]
+        self._sibling_indices = [other for other in self._sibling_indices or () if other != index]
 
     def _choose_sibling(self) -> int | None:
         loads = self._table.loads
         max_load = loads[self._index] % FULL_BACKLOG_LOAD - self._load.loop_load - MIN_LOAD_DIFFERENCE
-        if max_load < 0 or not self._sibling_indices or self._offloaded_count >= _MAX_OFFLOADED_COUNT:
+        if max_load < 0 or self._offloaded_count >= _MAX_OFFLOADED_COUNT:
             return None
-        index = min(self._sibling_indices, key=lambda index: loads[index])
-        return index if loads[index] <= max_load else None
+        if self._sibling_indices is None:
+            self._sibling_indices = self._list_siblings()
+        index = min(self._sibling_indices, key=loads.__getitem__, default=None)
+        return index if index is not None and loads[index] <= max_load else None
 
     async def _offload_query(self, index: int, query: _Query) -> _Outcome:
         address = self._get_address(index)
@@ -169,20 +171,20 @@ class QueryOffloader:
 
     def _sample_loads(self) -> None:
         self._sample_timer = asyncio.get_running_loop().call_later(_SAMPLE_INTERVAL_S, self._sample_loads)
-        now_s = time.monotonic()
-        self._load.sample_threads(now_s)
-        self._update_siblings(now_s)
+        self._load.sample_threads(time.monotonic())
+        self._sibling_indices = self._list_siblings() if self._offloaded_count else None
 
-    def _update_siblings(self, now_s: float) -> None:
-        """Closing the connection to a silent process makes its queries run in this one."""
-        table, self._sibling_indices = self._table, []
+    def _list_siblings(self) -> list[int]:
+        """Also close the connection to each silent process, which makes its queries run in this one."""
+        table, now_s, indices = self._table, time.monotonic(), []
         host_hash = table.host_hashes[self._index]
         for index, other_hash in enumerate(table.host_hashes):
             if other_hash == host_hash and index != self._index:
                 if now_s - table.sample_times_s[index] > MAX_SILENCE_S:
                     self._client.close_connection(self._get_address(index), "the gateway is silent")
                 elif now_s > self._suspected_until_s.get(index, 0.0):
-                    self._sibling_indices.append(index)
+                    indices.append(index)
+        return indices
 
 
 def _may_offload(request: QueryRequest) -> bool:

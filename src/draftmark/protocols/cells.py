@@ -4,21 +4,18 @@ A column is first converted to a kind and an int64 for each cell. A float of ord
 digits that parse back to it, as in PostgreSQL. A protocol encodes the remaining cells itself.
 """
 
-from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-import pyarrow as pa
 from numba.cpython.unsafe import numbers as bit_counts
 
 from draftmark.kernel_cache import create_kernel_decorator
-from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 
 # The kinds of cells. That of a float is _FLOAT plus its decimal exponent.
 ENCODED, TEXT, NULL, BOOLEAN, _INTEGER, _FLOAT = 0, 1, 2, 3, 4, 16
 
 _MAX_NUMBER_BYTES = 26
-_SLACK_BYTES = 32  # Whole words are read and written past the end of a cell.
+SLACK_BYTES = 32  # Whole words are read and written past the end of a cell.
 _MIN_EXPONENT, _MAX_EXPONENT = -4, 15
 _DECADES = np.array([float(f"1e{exponent}") for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT)])
 _SCALES = np.array([float(10 ** (14 - exponent)) for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT)])  # All exact.
@@ -38,7 +35,7 @@ def view_words(buffer: np.ndarray) -> np.ndarray:
 
 
 def pad_to_words(data: bytearray) -> np.ndarray:
-    data += bytes(_SLACK_BYTES)
+    data += bytes(SLACK_BYTES)
     return view_words(np.frombuffer(data, np.uint8))
 
 
@@ -52,65 +49,19 @@ class Cells(NamedTuple):
     def allocate_output(self, cell_overhead_bytes: int, row_overhead_bytes: int) -> np.ndarray:
         column_count, row_count = self.kinds.shape
         row_bytes = row_overhead_bytes + column_count * (cell_overhead_bytes + _MAX_NUMBER_BYTES)
-        return np.empty(len(self.data_words) + row_count * row_bytes + _SLACK_BYTES, np.uint8)
-
-
-def convert_columns(columns: Sequence[pa.Array], encode_cells: Callable[[int, pa.Array], pa.Array]) -> Cells:
-    """`encode_cells` gets a column's index and remaining cells. They are TEXT if it returns strings, else ENCODED."""
-    values = np.empty((len(columns), len(columns[0])), np.int64)
-    kinds, data = np.empty(values.shape, np.uint8), bytearray()
-    for index, column in enumerate(columns):
-        if (remaining := _convert_cells(column, kinds[index], values[index])) is not None:
-            encoded = encode_cells(index, remaining)
-            offsets, content = view_binary_array(encoded)
-            kind = TEXT if pa.types.is_string(encoded.type) else ENCODED
-            _locate_cells(offsets, len(data) - int(offsets[0]), kind, kinds[index], values[index])
-            data += content
-    return Cells(kinds, values, pad_to_words(data))
-
-
-def view_binary_array(values: pa.Array) -> tuple[np.ndarray, memoryview]:
-    """Return the offsets of a binary or string array, and the bytes from the first offset to the last."""
-    _, offset_buffer, data = values.buffers()
-    offsets = np.frombuffer(offset_buffer, np.int32, len(values) + 1, 4 * values.offset)
-    offsets.flags.writeable = False
-    return offsets, memoryview(data or b"")[offsets[0] : offsets[-1]]
-
-
-def _convert_cells(column: pa.Array, kinds: np.ndarray, values: np.ndarray) -> pa.Array | None:
-    """Fill `kinds` and `values`. Return the cells of kind ENCODED, if there are any."""
-    if (convert_numbers := _CONVERTERS.get(column.type.id)) is not None:
-        numbers = convert_to_numpy(column)
-        numbers.flags.writeable = False  # So that one compiled signature serves every buffer.
-        encoded_count = convert_numbers(numbers, values, kinds)
-    elif pa.types.is_boolean(column.type):
-        bitmap = np.frombuffer(column.buffers()[1], np.uint8)[column.offset // 8 :]
-        values[:] = np.unpackbits(bitmap, count=column.offset % 8 + len(column), bitorder="little")[column.offset % 8 :]
-        kinds[:], encoded_count = BOOLEAN, 0
-    else:
-        kinds[:], encoded_count = ENCODED, len(column)
-    if column.null_count:
-        kinds[get_null_mask(column)] = NULL
-        encoded_count = np.count_nonzero(kinds == ENCODED)
-    if not encoded_count:
-        return None
-    return column if encoded_count == len(column) else column.filter(kinds == ENCODED)
+        return np.empty(len(self.data_words) + row_count * row_bytes + SLACK_BYTES, np.uint8)
 
 
 @compile_kernel
-def _convert_integers(integers: np.ndarray, values: np.ndarray, kinds: np.ndarray) -> int:
-    encoded_count = 0
+def convert_integers(integers: np.ndarray, values: np.ndarray, kinds: np.ndarray) -> None:
     for row in range(len(integers)):
         is_encoded = integers[row] == -(2**63)  # It has no negation.
         values[row], kinds[row] = integers[row], ENCODED if is_encoded else _INTEGER
-        encoded_count += is_encoded
-    return encoded_count
 
 
 @compile_kernel
-def _convert_floats(floats: np.ndarray, values: np.ndarray, kinds: np.ndarray) -> int:
+def convert_floats(floats: np.ndarray, values: np.ndarray, kinds: np.ndarray) -> None:
     """Store the sign bit and 17 digits of each float, which end in zeros if 15 or 16 digits parse back to it."""
-    encoded_count = 0
     for row in range(len(floats)):
         magnitude = abs(floats[row])
         is_ordinary = (magnitude >= _DECADES[0]) & (magnitude < 10 * _DECADES[-1])
@@ -133,22 +84,6 @@ def _convert_floats(floats: np.ndarray, values: np.ndarray, kinds: np.ndarray) -
         is_converted = is_ordinary & (abs(distance - half_ulp) > _TIE_TOLERANCE) | (magnitude == 0)
         values[row] = digits * is_ordinary | np.float64(floats[row]).view(np.int64) & -(2**63)
         kinds[row] = _FLOAT + exponent if is_converted else ENCODED
-        encoded_count += not is_converted
-    return encoded_count
-
-
-_CONVERTERS = {pa.int64().id: _convert_integers, pa.float64().id: _convert_floats}
-
-
-@compile_kernel
-def _locate_cells(offsets: np.ndarray, shift: int, kind: int, kinds: np.ndarray, values: np.ndarray) -> int:
-    """Give each ENCODED cell `kind` and its value, and return their count."""
-    index = 0
-    for row in range(len(kinds)):
-        if kinds[row] == ENCODED:
-            kinds[row], values[row] = kind, (offsets[index] + shift) << 32 | (offsets[index + 1] - offsets[index])
-            index += 1
-    return index
 
 
 @compile_kernel

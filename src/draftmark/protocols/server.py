@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import gc
 import logging
+import mmap
 import os
 import sys
 from collections.abc import Callable
@@ -103,15 +104,18 @@ async def _limit_heap_growth(measure_model_bytes: Callable[[], int]) -> None:
 
     That costs every query page faults, so the limit excludes the arrays derived from models, which are about as large.
     """
-    process, mallopt = psutil.Process(), getattr(ctypes.CDLL(None), "mallopt", None)
+    if not (mallopt := getattr(ctypes.CDLL(None), "mallopt", None)):
+        return
     default_threshold_bytes = int(os.environ.get("MALLOC_MMAP_THRESHOLD_", _LOW_MMAP_THRESHOLD_BYTES))
     was_large = False
-    while mallopt:
-        await asyncio.sleep(_HEAP_CHECK_INTERVAL_S)
-        memory = process.memory_info()
-        if (is_large := memory.rss - memory.shared > _MAX_HEAP_BYTES + measure_model_bytes()) != was_large:
-            mallopt(_M_MMAP_THRESHOLD, _LOW_MMAP_THRESHOLD_BYTES if is_large else default_threshold_bytes)
-            was_large = is_large
+    with open("/proc/self/statm", "rb", buffering=0) as page_counts:  # psutil takes three times as long.
+        while True:
+            await asyncio.sleep(_HEAP_CHECK_INTERVAL_S)
+            _, resident_count, shared_count, *_ = os.pread(page_counts.fileno(), 256, 0).split()
+            excess_bytes = (int(resident_count) - int(shared_count)) * mmap.PAGESIZE - _MAX_HEAP_BYTES
+            if (is_large := excess_bytes > 0 and excess_bytes > measure_model_bytes()) != was_large:
+                mallopt(_M_MMAP_THRESHOLD, _LOW_MMAP_THRESHOLD_BYTES if is_large else default_threshold_bytes)
+                was_large = is_large
 
 
 async def _collect_garbage_on_growth() -> None:

@@ -33,7 +33,7 @@ class Channel:
         self.is_writing_paused = False
         self._drained.set()
 
-    def write_pieces(self, pieces: Iterable[bytes]) -> None:
+    def write_pieces(self, pieces: Iterable[bytes | memoryview]) -> None:
         if self.transport.is_closing():
             raise ConnectionResetError("the connection is closed")
         self.transport.writelines(pieces)

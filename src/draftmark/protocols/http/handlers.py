@@ -186,7 +186,7 @@ class Handlers:
     async def get_metrics(self, request: Request) -> Response:
         require_role(request.user, "reader")
         await self._gateway.update_metrics()
-        return Response(generate_latest(self._registry), f"Content-Type: {CONTENT_TYPE_PLAIN_0_0_4}\r\n".encode())
+        return Response([generate_latest(self._registry)], f"Content-Type: {CONTENT_TYPE_PLAIN_0_0_4}\r\n".encode())
 
     async def get_readiness(self, request: Request) -> Response:
         lists_nodes = request.is_authenticated and request.user.role != "restricted"

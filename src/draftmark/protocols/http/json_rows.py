@@ -7,22 +7,23 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.protocols.batch_cells import TextStyle, convert_batch
 from draftmark.protocols.cells import (
     BOOLEAN,
     NULL,
     TEXT,
     compile_kernel,
-    convert_columns,
     copy_cell,
-    view_binary_array,
     view_words,
     write_number,
 )
 
-_MIN_KERNEL_CELL_COUNT = 2000
+_MIN_KERNEL_CELL_COUNT = 200
 _CHUNK_CELL_COUNT = 65_536  # Bounds how long one call of msgspec holds the GIL.
 _NULL_WORD, _FALSE_WORD, _TRUE_WORD = np.frombuffer(b"null    false   true    ", "<u8")
 _COMMA, _OPEN, _CLOSE, _QUOTE = b',[]"'
+_FLOAT32_ID = pa.float32().id
+_TEXT_STYLE = TextStyle(has_escapes=True, time_separator=ord("T"), utc_suffix=ord("Z"))
 
 _encoder = msgspec.json.Encoder(decimal_format="number")
 
@@ -30,7 +31,7 @@ _encoder = msgspec.json.Encoder(decimal_format="number")
 def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
     """Return the pieces of `[1,"a"],[2,"b"]`: the rows without the enclosing brackets."""
     for index, data_type in enumerate(table.schema.types):
-        if data_type == pa.float32():  # Through text, so that 1.1 does not become 1.100000023841858.
+        if data_type.id == _FLOAT32_ID:  # Through text, so that 1.1 does not become 1.100000023841858.
             table = table.set_column(index, "", table.column(index).cast(pa.string()).cast(pa.float64()))
     if table.num_rows * table.num_columns < _MIN_KERNEL_CELL_COUNT:
         rows = list(zip(*map(_list_values, table.columns), strict=True))
@@ -52,11 +53,7 @@ def _list_values(column: pa.Array | pa.ChunkedArray) -> list[Any]:
 
 
 def _encode_cells(_: int, column: pa.Array) -> pa.Array:
-    """Return strings that only lack their quotes, or binary JSON values. A Python object per value needs the GIL."""
-    if column.type == pa.string():
-        codes = np.frombuffer(view_binary_array(column)[1], np.uint8)
-        if not ((codes < ord(" ")) | (codes == ord('"')) | (codes == ord("\\"))).any():
-            return column
+    """Return binary JSON values. A Python object per value needs the GIL."""
     if pa.types.is_decimal(column.type) or pa.types.is_integer(column.type):
         return column.cast(pa.string()).view(pa.binary())
     distinct = column.dictionary_encode()
@@ -66,7 +63,7 @@ def _encode_cells(_: int, column: pa.Array) -> pa.Array:
 
 def _encode_batch(batch: pa.RecordBatch) -> memoryview:
     """Return the rows, each followed by a comma."""
-    cells = convert_columns(batch.columns, _encode_cells)
+    cells = convert_batch(batch, _TEXT_STYLE, _encode_cells)
     output = cells.allocate_output(1, 2)
     return output.data[: _write_rows(*cells, output, view_words(output))]
 

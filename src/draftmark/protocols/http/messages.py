@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from email.utils import formatdate
 from functools import lru_cache
 from http import HTTPStatus
@@ -21,13 +22,13 @@ _CHUNK_OVERHEAD_BYTES = 64
 
 
 class Response(NamedTuple):
-    body: bytes
+    pieces: Sequence[bytes | memoryview]  # Of the body.
     headers: bytes = JSON_HEADERS  # Complete lines.
     status: int = 200
 
 
 def create_json_response(value: object) -> Response:
-    return Response(msgspec.json.encode(value))
+    return Response([msgspec.json.encode(value)])
 
 
 class Request:
@@ -100,9 +101,9 @@ class Request:
         return b"".join(chunks)
 
     def send_response(self, response: Response) -> None:
-        body, headers, status = response
-        head = self._encode_head(status, headers, b"Content-Length: %d\r\n" % len(body))
-        self.channel.write_pieces((head,) if self.method == b"HEAD" else (head, body))
+        pieces, headers, status = response
+        head = self._encode_head(status, headers, b"Content-Length: %d\r\n" % sum(map(len, pieces)))
+        self.channel.write_pieces((head,) if self.method == b"HEAD" else (head, *pieces))
 
     def start_response(self, headers: bytes, content_length: int | None = None) -> None:
         """Send the head of a successful response. `write_body` and `end_response` send the rest."""

@@ -50,17 +50,17 @@ class ResultSender:
             )
         elif table_bytes <= max_inline_bytes:
             if headers not in bodies:
-                bodies[headers] = [b"".join(encode_result(result))]
-            response = Response(bodies[headers][0], headers)
-            if len(response.body) <= MAX_UNCOUNTED_RESULT_BYTES:
+                bodies[headers] = encode_result(result)
+            response = Response(bodies[headers], headers)
+            if (body_bytes := sum(map(len, response.pieces))) <= MAX_UNCOUNTED_RESULT_BYTES:
                 return response
-            with _hold_result(request, add_buffer_bytes(table_bytes) + len(response.body)):
+            with _hold_result(request, add_buffer_bytes(table_bytes) + body_bytes):
                 request.send_response(response)  # On a busy gateway, a second write would wait for other queries.
                 await request.channel.drain_output()
         else:
             with _hold_result(request, add_buffer_bytes(table_bytes)) as holder:
                 if headers not in bodies:
-                    encoding = self._executor.submit(lambda: list(encode_result(result)))
+                    encoding = self._executor.submit(encode_result, result)
                     bodies[headers] = await asyncio.wrap_future(encoding)
                 holder.reserve_bytes(body_bytes := sum(map(len, bodies[headers])))
                 request.start_response(headers, body_bytes)

@@ -167,4 +167,4 @@ def _create_error_response(error: DraftmarkError, status: int) -> Response:
     if error.code is ErrorCode.UNAUTHENTICATED:
         headers += b"WWW-Authenticate: Bearer\r\n"
     body = {"error": {"code": error.code, "message": error.message, "retryable": is_retryable}}
-    return Response(msgspec.json.encode(body), headers, status)
+    return Response([msgspec.json.encode(body)], headers, status)

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Sequence
+from functools import lru_cache
 
 from draftmark.protocols.postgres.errors import SqlState
 from draftmark.protocols.postgres.types import ResultColumn, get_type_size
@@ -56,6 +57,11 @@ def encode_parameter_description(oids: Sequence[int]) -> bytes:
 
 
 def encode_row_description(columns: Sequence[ResultColumn], formats: Sequence[int]) -> bytes:
+    return _encode_row_description(tuple(columns), tuple(formats))
+
+
+@lru_cache(128)
+def _encode_row_description(columns: tuple[ResultColumn, ...], formats: tuple[int, ...]) -> bytes:
     fields = (
         _encode_string(name) + struct.pack(">IhIhih", 0, 0, oid, get_type_size(oid), -1, format_code)
         for (name, oid), format_code in zip(columns, formats, strict=True)

@@ -9,12 +9,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.column_types import TYPE_DESCRIPTIONS
+from draftmark.protocols.batch_cells import TextStyle, convert_batch
 from draftmark.protocols.cells import (
     BOOLEAN,
     NULL,
     TEXT,
     compile_kernel,
-    convert_columns,
     copy_cell,
     pad_to_words,
     view_words,
@@ -24,10 +24,12 @@ from draftmark.protocols.postgres.types import NUMBER_FORMATS, Oid, ResultColumn
 from draftmark.protocols.postgres.values import encode_field, encode_value
 
 # Below this, the fixed cost of the kernels exceeds the cost of a Python call per value.
-_MIN_VECTORIZED_ROW_COUNT = 12
+_MIN_VECTORIZED_ROW_COUNT = 6
 _HEADER_BYTES = 7
 _MAX_PLAIN_SCALE = 6  # Arrow writes a smaller decimal with an exponent.
 _FALSE, _TRUE = b"ft"
+_UTC_STYLE = TextStyle(has_escapes=False, time_separator=ord(" "), utc_suffix=int.from_bytes(b"+00", "little"))
+_LOCAL_STYLE = _UTC_STYLE._replace(utc_suffix=0)
 _ARROW_OIDS = {
     **{item.arrow_type: Oid[item.postgres_name.upper()] for item in TYPE_DESCRIPTIONS.values()},
     pa.timestamp("us", "UTC"): Oid.TIMESTAMPTZ,
@@ -61,13 +63,12 @@ class RowEncoder:
     def encode_table(self, table: pa.Table) -> bytes:
         if table.num_rows < _MIN_VECTORIZED_ROW_COUNT:
             return self.encode_rows(zip(*(column.to_pylist() for column in table.columns), strict=True))
-        columns = [
-            self.encode_column(column, oid, True) if is_binary else column
-            for column, (oid, is_binary) in zip(
-                table.combine_chunks().to_batches()[0].columns, self._encodings, strict=True
-            )
-        ]
-        cells = convert_columns(columns, lambda index, values: self.encode_column(values, *self._encodings[index]))
+        (batch,) = table.combine_chunks().to_batches()
+        for index, (oid, is_binary) in enumerate(self._encodings):
+            if is_binary:
+                batch = batch.set_column(index, "", self.encode_column(batch.column(index), oid, True))
+        style = _UTC_STYLE if self._time_zone is UTC else _LOCAL_STYLE
+        cells = convert_batch(batch, style, lambda index, values: self.encode_column(values, *self._encodings[index]))
         output = cells.allocate_output(4, _HEADER_BYTES + len(self._suffix))
         header = int.from_bytes(self.message_type + bytes(4) + self._column_count, "little")
         suffix_words = pad_to_words(bytearray(self._suffix))

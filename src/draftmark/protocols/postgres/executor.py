@@ -33,7 +33,7 @@ from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.parsing.statements import Statement as ParsedStatement
 from draftmark.sql.parsing.statements import list_read_names
 from draftmark.sql.views import Relations
-from draftmark.table_sizes import measure_table
+from draftmark.table_sizes import estimate_table_bytes
 
 QUERY_KEYWORDS = ("select", "with", "values")
 
@@ -153,7 +153,9 @@ class Executor:
         """Count the rows against the gateway's limit until they are freed: once sent, or when their portal closes."""
         # A new object, since the result cache may keep the original.
         rows = result.rows = result.rows.slice(0) if isinstance(result.rows, pa.Table) else _RowList(result.rows)
-        size_bytes = add_buffer_bytes(measure_table(rows) if isinstance(rows, pa.Table) else _measure_value(rows))
+        size_bytes = add_buffer_bytes(
+            estimate_table_bytes(rows) if isinstance(rows, pa.Table) else _measure_value(rows)
+        )
         self._result_holder.reserve_bytes(size_bytes)
         weakref.finalize(rows, self._result_holder.release_bytes, size_bytes)
         return result

@@ -3,6 +3,7 @@
 import json
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -43,6 +44,15 @@ class Result:
 
 
 def describe_answer(schema: pa.Schema, bound_indices: Sequence[int], has_answer_columns: bool) -> list[ResultColumn]:
+    return list(_describe_encoded(schema.serialize().to_pybytes(), tuple(bound_indices), has_answer_columns))
+
+
+@lru_cache(128)
+def _describe_encoded(
+    encoded_schema: bytes, bound_indices: tuple[int, ...], has_answer_columns: bool
+) -> list[ResultColumn]:
+    """The hash of a pa.Schema takes as long as this function, and omits the metadata."""
+    schema = pa.ipc.read_schema(pa.py_buffer(encoded_schema))
     columns = [describe_field(field) for field in schema]
     if has_answer_columns:
         # A client that reads by name would take the answer's status for the table's, or refuse the repeated name.

@@ -77,7 +77,11 @@ def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Seq
         row_count = _CHUNK_CELL_COUNT // len(result.columns) + 1
         if isinstance(result.rows, pa.Table):
             row_count = count_slice_rows(result.rows, start)
-        yield result.rows[start : min(end, start + row_count)]
+        yield (
+            result.rows
+            if row_count == end == len(result.rows) and not start
+            else result.rows[start : min(end, start + row_count)]
+        )
         start += row_count
 
 

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import MAX_MESSAGE_BYTES
@@ -20,11 +20,11 @@ class Statement:
 
     fragments: tuple[str, ...]
     parameter_indices: tuple[int, ...]
+    keyword: str = field(init=False)
 
-    @property
-    def keyword(self) -> str:
+    def __post_init__(self) -> None:
         match = _KEYWORD.match(self.fragments[0])
-        return match[1].lower() if match else ""
+        object.__setattr__(self, "keyword", match[1].lower() if match else "")
 
     @property
     def parameter_count(self) -> int:
@@ -32,6 +32,8 @@ class Statement:
 
     def bind_parameters(self, literals: Sequence[str]) -> str:
         """Return the text with each placeholder replaced by its SQL literal."""
+        if not self.parameter_indices:
+            return self.fragments[0].strip(WHITE_SPACE)
         if self.parameter_count > len(literals):
             raise PostgresError(SqlState.UNDEFINED_PARAMETER, f"there is no parameter ${self.parameter_count}")
         check_parameter_length(sum(len(literals[index]) for index in self.parameter_indices))
