@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from draftmark.column_types import ColumnType
 from draftmark.schema import Column, TableSchema
 
-HIDDEN_NAME_PREFIX = "$"
 SEQUENCE_COLUMN = "$sequence"  # The row's index among the table's rows in its shard's log.
 TICK_COLUMN = "$tick"  # At which the row was stored.
 REPLACED_TICK_COLUMN = "$replaced_tick"

@@ -12,6 +12,7 @@ from draftmark.storage_types import ARROW_TYPES, StorageType
 
 MAX_NAME_BYTES = 63
 RESTORING_NAME_PREFIX = "restoring_"
+HIDDEN_NAME_PREFIX = "$"  # Of the columns that a primary key adds.
 
 
 class Column(msgspec.Struct, frozen=True):
@@ -211,6 +212,7 @@ class TableSchema(msgspec.Struct, frozen=True):
         columns = self.columns[: max(column_count, self.min_column_count)]
         ordered = sorted(columns, key=lambda each: not each.is_dropped)
         names = set({column.public_name: column.name for column in ordered}.values())
+        names = {name for name in names if not (self.primary_key and name.startswith(HIDDEN_NAME_PREFIX))}
         schema = replace(self, columns=tuple(replace(each, is_dropped=each.name not in names) for each in columns))
         return schema.replace_group_columns(tuple(name for name in self.group_columns if name in names))
 

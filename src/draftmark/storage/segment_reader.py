@@ -2,8 +2,8 @@
 
 import math
 import operator
-from collections.abc import Iterator, Sequence
-from functools import reduce
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial, reduce
 
 import msgspec
 import numpy as np
@@ -19,6 +19,7 @@ from draftmark.scan.predicates import collect_columns, match_rows, match_values,
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition, TextCondition
 from draftmark.sql.arrays import create_table
+from draftmark.storage.column_filters import ColumnFilter, view_integers
 from draftmark.storage.data_files import DataFile
 from draftmark.storage.pruning import can_match
 from draftmark.storage.segment_format import FORMAT_VERSION, PAGE_BYTES, SLICE_ENTRY_COUNT, Footer
@@ -62,8 +63,13 @@ class SegmentReader:
             self._filter_by_values(_TICK_COLUMN_INDEX, np.arange(first_index, end_index), matches_null=False)
         candidate_count = int(self._counts.sum())
         for conjunct in [each for each in conjuncts if not self._filter_encoded_rows(each)]:
-            self._filter_decoded_rows(conjunct)
+            self._filter_decoded_rows(sorted(collect_columns(conjunct)), partial(match_rows, conjunct))
         return candidate_count
+
+    def apply_filter(self, column_filter: ColumnFilter) -> None:
+        name = column_filter.column
+        self._counts *= column_filter.match_bounds(*self._get_bounds(self._column_indices[name]))
+        self._filter_decoded_rows([name], lambda rows: column_filter.match_values(view_integers(rows, name)))
 
     def read_chunks(
         self, column_names: Sequence[str], needs_ticks: bool, max_row_count: int
@@ -167,10 +173,9 @@ class SegmentReader:
         has_rejected_nulls = self._columns[index].has_nulls and not matches_null
         return np.flatnonzero(self._counts if has_rejected_nulls else self._counts * ~is_covered)
 
-    def _filter_decoded_rows(self, predicate: Predicate) -> None:
-        names = sorted(collect_columns(predicate))
+    def _filter_decoded_rows(self, names: list[str], match: Callable[[pa.Table], np.ndarray]) -> None:
         for groups in self._split_groups(self._counts, _FILTER_VALUE_COUNT // (len(names) + 1)):
-            is_match = match_rows(predicate, self._decode_table(names, groups))
+            is_match = match(self._decode_table(names, groups))
             flags = np.unpackbits(self._masks[groups].view(np.uint8), axis=1, bitorder="little")
             flags[:, self._sizes[0] :] = flags[-1, self._sizes[groups[-1]] :] = 0
             flags.ravel()[np.flatnonzero(flags.view(np.bool_))] = is_match

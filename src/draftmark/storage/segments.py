@@ -10,6 +10,7 @@ from draftmark.packing.packed_rows import RowChunk, decode_chunk
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
+from draftmark.storage.column_filters import ColumnFilter
 from draftmark.storage.commands import AddTombstone
 from draftmark.storage.data_files import DataFile, FileInfo
 from draftmark.storage.parquet_reader import ParquetReader
@@ -114,6 +115,7 @@ class Segment:
         tombstones: Sequence[AddTombstone],
         add_read_rows: Callable[[int], object] = lambda row_count: None,
         is_packed: bool = True,
+        column_filters: Sequence[ColumnFilter] = (),
     ) -> Iterator[RowChunk | pa.Table]:
         """Like `read_rows`, but with `is_packed`, rows that need no decoding here come as larger, packed chunks."""
         if not can_match(predicate, {schema.time_column: self.info.time_bounds}.get):
@@ -125,6 +127,9 @@ class Segment:
         reader = self._open_reader(schema, needs_ticks=bool(tombstones) or not is_whole)
         candidate_count = reader.select_rows(predicate, after_tick, through_tick)
         add_read_rows(min(candidate_count, self.count_rows(after_tick, through_tick)))
+        for column_filter in column_filters:
+            assert isinstance(reader, SegmentReader)  # No Parquet file has a primary key.
+            reader.apply_filter(column_filter)
         if is_packed and not tombstones and isinstance(reader, SegmentReader):
             max_row_count = limit_chunk_rows(_PACKED_CHUNK_ROW_COUNT, len(column_names))
             yield from reader.read_packed_chunks(column_names, max_row_count)

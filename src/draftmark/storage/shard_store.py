@@ -391,20 +391,12 @@ class ShardStore:
         tombstones = self._select_tombstones(schema)
         schema = widen_schema(schema, tombstones)
         filters = (*column_filters, *live_filters)
-        read_names = list(dict.fromkeys([*column_names, *(each.column for each in filters)]))
 
         def generate_chunks() -> Iterator[RowChunk | pa.Table]:
             with self._detect_damage():
                 for segment in segments:
-                    arguments = schema, after_tick, through_tick, read_names, predicate, tombstones, add_read_rows
-                    for rows in segment.select_rows(*arguments, is_packed and not filters):
-                        if not filters:
-                            yield rows
-                        else:
-                            rows = decode_chunk(rows)
-                            masks = [each.match_values(view_integers(rows, each.column)) for each in filters]
-                            rows = filter_table(rows.select(column_names), np.logical_and.reduce(masks))
-                            yield from filter(len, [rows])
+                    arguments = schema, after_tick, through_tick, column_names, predicate, tombstones, add_read_rows
+                    yield from segment.select_rows(*arguments, is_packed, filters)
                 add_read_rows(sum(block.row_count for block in blocks))
                 yield from _read_blocks(schema, blocks, column_names, predicate, tombstones, filters)
 
