@@ -16,10 +16,15 @@ from draftmark.model.estimation.model_set import ModelSet
 ADMIN = User("draftmark", "admin")
 
 
-def simulate_load(monkeypatch, query_rates, slowdown=1.0, is_contended=True):
-    """Return the budget after each phase of 10 s. A query costs 1 ms, and 2 ns a sampled row."""
+def simulate_load(monkeypatch, query_rates, slowdown=1.0, is_contended=True, other_core_count=0.0):
+    """Return the budget after each phase of 10 s. A query costs 1 ms, and 2 ns a sampled row. The host has 2 cores."""
     clock = SimpleNamespace(now_s=0.0, cpu_s=0.0)
     monkeypatch.setattr(effort, "time", SimpleNamespace(monotonic=lambda: clock.now_s, thread_time=lambda: clock.cpu_s))
+    monkeypatch.setattr(
+        effort,
+        "read_host_times_s",
+        lambda: (max((2 - other_core_count) * clock.now_s - clock.cpu_s, 0), 2 * clock.now_s),
+    )
     controller, budgets = EffortController(), []
     for rate in query_rates:
         end_s = clock.now_s + 10
@@ -38,6 +43,12 @@ def test_budget_follows_the_load(monkeypatch):
     assert simulate_load(monkeypatch, [5, 100, 2000, 5]) == pytest.approx(expected, rel=0.05)
     assert simulate_load(monkeypatch, [50], slowdown=2) == pytest.approx([3e6], rel=0.05)
     assert simulate_load(monkeypatch, [2000], is_contended=False) == [full]
+
+
+@pytest.mark.parametrize(("other_core_count", "expected"), [(0.9, 3e6), (1.2, 2e6), (2, 1e6)])
+def test_budget_leaves_idle_cores_on_a_busy_host(monkeypatch, other_core_count, expected):
+    budgets = simulate_load(monkeypatch, [100] * 4, other_core_count=other_core_count)
+    assert budgets[-1] == pytest.approx(expected, rel=0.05)
 
 
 @pytest.mark.parametrize(

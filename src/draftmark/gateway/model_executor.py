@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, BacklogEntry
-from draftmark.gateway.effort import MIN_SAMPLED_ROW_BUDGET, EffortController
+from draftmark.gateway.effort import EffortController, is_cpu_scarce
 from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
@@ -26,11 +26,6 @@ _ADDITIVE_FUNCTIONS = frozenset({"count", "sum", "avg"})
 _MAX_SHAPE_COUNT = 4096
 _MIN_INLINE_LIMIT_S = 0.015  # Costs vary severalfold with the time range, and a restart wastes the work done.
 _MAX_COST_RATIO = 4  # Of a query on the event loop to the earlier ones of its shape.
-
-
-def is_minimum_effort(effort: Effort) -> bool:
-    """Return whether the load has reduced `effort` as far as it can, so that the gateway has no CPU to spare."""
-    return effort.sampled_row_budget <= MIN_SAMPLED_ROW_BUDGET
 
 
 class ModelExecutor:
@@ -106,9 +101,7 @@ class ModelExecutor:
     ) -> GroupEstimates:
         # A saturated gateway has no idle core, so threads would only add the cost of contention.
         is_overloaded = backlog_entry.is_gateway_overloaded()
-        if expected_cost_s <= (
-            MAX_ORDINARY_COST_S if is_overloaded or is_minimum_effort(effort) else MAX_INLINE_COST_S
-        ):
+        if expected_cost_s <= (MAX_ORDINARY_COST_S if is_overloaded or is_cpu_scarce(effort) else MAX_INLINE_COST_S):
             limit_s = min(_MIN_INLINE_LIMIT_S + _MAX_COST_RATIO * expected_cost_s, MAX_ORDINARY_COST_S)
             with suppress(CpuLimitError), limit_cpu_time(limit_s):
                 return run_query()

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import BacklogEntry
 from draftmark.gateway.auditor import Auditor, ServedAnswer
-from draftmark.gateway.effort import FULL_EFFORT
+from draftmark.gateway.effort import FULL_EFFORT, is_cpu_scarce
 from draftmark.gateway.estimates import is_pruning_valid
-from draftmark.gateway.model_executor import ModelExecutor, is_minimum_effort
+from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
@@ -104,7 +104,7 @@ class ModelSource(_RefiningSource):
         if self.job.is_background:
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         self.is_scan_preferred |= estimates.is_scan_preferred
-        if self.target is not None and is_minimum_effort(effort) and self.target.max_error:
+        if self.target is not None and is_cpu_scarce(effort) and self.target.max_error:
             self.is_fully_refined = False  # Planning a scan costs as much as another query's estimates.
         elif self.target is not None:
             refined, is_refined = await engines.refiner.refine_groups(
