@@ -46,6 +46,7 @@ from draftmark.replication.client import ShardClient
 from draftmark.replication.quorum import has_write_quorum
 from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
+from draftmark.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
 from draftmark.tasks import Signal, cancel_tasks, gather_or_cancel
@@ -353,15 +354,17 @@ class Publisher:
         return recounted, failed
 
     async def _publish_view(self, tick: int, manifest: Manifest) -> None:
-        staged = self._staged
+        staged, timer = self._staged, StageTimer(logger, "publication")
         if staged is None or staged[0] != manifest:
             await self._records.store_records(manifest)
             file = await self._distributor.store_file(encode_view(manifest), _MANIFEST_COPY_COUNT)
             self._staged = staged = (manifest, file)
             self._staging_changed.notify()
+            timer.end_stage("store")
             deadline_s = time.monotonic() + PREFETCH_TIMEOUT_S
             while not self._is_prefetched(staged[1].digest) and time.monotonic() < deadline_s:
                 await self._demand_changed.wait(0.1)
+            timer.end_stage("prefetch")
         if VIEW_KEY not in self._revisions:
             entry = await self._context.coordinator.read_entry(VIEW_KEY)
             self._revisions[VIEW_KEY] = entry.revision if entry else 0
@@ -372,6 +375,7 @@ class Publisher:
         self._copied = staged
         await self._write_key(VIEW_KEY, view, {})
         self._published, self._published_tick = staged, tick
+        timer.log_stages("commit")
 
     async def _require_awaited_shards(self, manifest: Manifest) -> None:
         entry = await self._context.coordinator.read_entry(AWAITED_SHARDS_KEY)

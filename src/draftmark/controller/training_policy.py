@@ -17,6 +17,8 @@ MAX_EXACT_ROW_COUNT = _SETTINGS.exact_row_count  # The sample of such a table ha
 MAX_PLANNED_ROW_COUNT = 4_000_000_000  # A plan for new rows is made from about this many of the newest.
 MIN_WINDOW_AGE_US = 4_000_000
 MAX_WINDOW_AGE_US = 300_000_000
+# A job's merger is serial, so a table whose deltas have waited this long, and fill two windows, starts another job.
+MIN_OVERDUE_AGE_US, MAX_WINDOW_JOB_COUNT = 15_000_000, 3
 IDLE_INTERVAL_US = 5_000_000
 WINDOWS_PER_RETENTION = 8  # Rows outlive their retention by at most 1/8 of it.
 MIN_REBUILD_ROW_COUNT = 1_000_000  # Past this, a rebuild has no more rows than all newer models together.
@@ -197,6 +199,7 @@ class TrainingPolicy:
 
     def _plan_windows(self, runs: list[Run], jobs: Sequence[TrainingJob]) -> Iterator[TrainingJob]:
         plan, kinds = self.table.plan, {job.kind for job in jobs}
+        job_count = sum(job.kind is JobKind.WINDOW for job in jobs)
         if not plan or not plan.file.holders:
             return
         for run in _select_runs(runs, lambda model: model.kind is ModelKind.DELTA and self._is_readable(model.rows)):
@@ -206,13 +209,16 @@ class TrainingPolicy:
             max_row_count = min(plan.max_window_row_count, _SETTINGS.max_window_row_count)
             *full_groups, last_group = self._split_run(run, JobKind.WINDOW, max_row_count)
             # Much of a job's time is independent of its rows, so one job for all that have waited catches up.
-            is_due = not full_groups and JobKind.WINDOW not in kinds and self._is_window_due(last_group, plan)
+            is_due = not full_groups and self._is_window_due(last_group, plan, job_count)
             for group in [last_group] if is_due else full_groups:
                 yield _create_job(JobKind.WINDOW, group, ModelKind.WINDOW, plan.file)
 
-    def _is_window_due(self, deltas: Run, plan: PlanRecord) -> bool:
+    def _is_window_due(self, deltas: Run, plan: PlanRecord, job_count: int) -> bool:
         rows = join_ranges(deltas)
         age_us, idle_us = self.cut.tick - rows.start.tick, self.cut.tick - self.table.models[-1].rows.end.tick
+        if job_count:
+            is_overdue = rows.row_count >= 2 * plan.window_row_count and age_us >= MIN_OVERDUE_AGE_US
+            return is_overdue and job_count < MAX_WINDOW_JOB_COUNT
         return (
             (rows.row_count >= plan.window_row_count and age_us >= MIN_WINDOW_AGE_US)
             or (rows.row_count > MAX_EXACT_ROW_COUNT and idle_us >= IDLE_INTERVAL_US)

@@ -32,7 +32,7 @@ from draftmark.heap import trim_heap
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
-from draftmark.model.fitting.merging import merge_synopses
+from draftmark.model.fitting.merging import attach_sample, merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.reports import ReportFormat, add_reports
 from draftmark.model.synopsis.parts import Synopsis
@@ -48,7 +48,7 @@ from draftmark.storage.commands import AddTombstone, decode_entry
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
 from draftmark.storage.tombstones import find_deleted_rows
-from draftmark.tasks import ExpiringLock, gather_bounded
+from draftmark.tasks import ExpiringLock, gather_bounded, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +58,7 @@ Built = tuple[bytes, BuildResult]  # A file's content, and the job's result exce
 _MAX_PARALLEL_FILE_COUNT = 4
 _MAX_PENDING_REPORT_BYTES = 32 << 20
 _THREAD_COUNT = 4
-_SLOW_DELTA_S, _REDUCED_DELTAS_S = 5.0, 20.0  # Ticks are 2 s apart. See journal/synopsis-jobs.md.
+_SLOW_DELTA_S, _REDUCED_DELTAS_S = 3.0, 20.0  # Ticks are 2 s apart. See journal/synopsis-jobs.md.
 _NO_FILE = FileReference("", 0, ())
 
 
@@ -225,19 +225,23 @@ class ModelBuilder:
         self, request: BuildModelRequest, job: BuildWindow, shared: SharedPlan, limits: FileLimits
     ) -> BuildResult:
         timer = StageTimer(logger, "window")
-        add_all = await self._collect_reports(request, shared, FitTask(job.plan, self._create_format(False)))
-        timer.end_stage("reports")
-        report = _verify_row_count(request, await self._compute(request, add_all))
-        timer.end_stage("sum")
+
+        async def add_grids() -> Synopsis:
+            add_all = await self._collect_reports(request, shared, FitTask(job.plan, self._create_format(False)))
+            timer.end_stage("reports")
+            return _verify_row_count(request, await self._compute(request, add_all))
+
+        async def add_samples() -> Synopsis:
+            deltas = await self._download_files(request, job.deltas)
+            return await self._compute(request, files.add_samples, request.schema, deltas, shared, limits.level)
+
         if self._has_many_hosts():
             content = await self._compute(
-                request, files.encode_file, report, shared, False, secrets.randbits(64), SETTINGS
+                request, files.encode_file, await add_grids(), shared, False, secrets.randbits(64), SETTINGS
             )
-            del report
             return await self._assemble_file(request, job.deltas, content, limits)
-        deltas = await self._download_files(request, job.deltas)
-        window = await self._compute(request, files.attach_deltas, report, deltas, shared, limits.level)
-        timer.end_stage("sample")
+        window = await self._compute(request, attach_sample, *await gather_or_cancel([add_grids(), add_samples()]))
+        timer.end_stage("sum")
         built = await self._compute(request, _finish_file, request, shared, limits, secrets.randbits(64), window)
         timer.log_stages("file", rows=request.row_count, bytes=len(built[0]))
         return await self._store_result(built)
@@ -326,13 +330,16 @@ class ModelBuilder:
             async with lock:
                 await self._compute(request, pilot.add_report, content)
 
+        timer = StageTimer(logger, "plan")
         await collector.collect_reports(PilotTask(request.row_count), accept_report)
+        timer.end_stage("reports")
         window_count = max(job.window_count, 1) if job.is_settled else 0
         reporter_count = len(collector.plan_groups(request.row_count // (window_count or SETTINGS.window_divisor)))
         host_count = self._context.topology.count_hosts()
         scope = pilots.PlanScope(request.table_row_count, host_count, max(reporter_count, 1), window_count)
         settings = scale_settings(schema, request.table_row_count, request.max_bytes, SETTINGS)
         content, *row_counts = await self._compute(request, pilots.create_plan_file, pilot, scope, previous, settings)
+        timer.log_stages("file", rows=request.row_count)
         return content, BuildResult(_NO_FILE, window_row_count=row_counts[0], max_window_row_count=row_counts[1])
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:

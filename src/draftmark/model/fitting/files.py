@@ -43,14 +43,17 @@ def _widen_synopsis(synopsis: Synopsis, schema: TableSchema, plan: Plan) -> Syno
     return merge_synopses([synopsis, fit_synopsis(schema, plan, [], level=0)], plan.stratum_sets)
 
 
-def attach_deltas(report: Synopsis, deltas: Iterable[EncodedFile], shared: SharedPlan, level: int) -> Synopsis:
-    """Return the window of the merged `report` and the sample of `deltas`, which have the same rows."""
-    empty = fit_synopsis(report.schema, replace(shared.plan, stratum_sets=shared.plan.stratum_sets[:1]), [], level)
+def add_samples(schema: TableSchema, deltas: Iterable[EncodedFile], shared: SharedPlan, level: int) -> Synopsis:
+    """Return the sum of `deltas` at `level`, without strata and sketches."""
+    empty = fit_synopsis(schema, replace(shared.plan, stratum_sets=shared.plan.stratum_sets[:1]), [], level)
     synopses = chain([empty], (thin_sample(each.decode_synopsis(), level) for each in deltas))
     no_sets = (StratumSet((), ()),)
-    return attach_sample(
-        report, merge_synopses(replace(each, stratum_sets=no_sets, sketch_sets=()) for each in synopses)
-    )
+    return merge_synopses(replace(each, stratum_sets=no_sets, sketch_sets=()) for each in synopses)
+
+
+def attach_deltas(report: Synopsis, deltas: Iterable[EncodedFile], shared: SharedPlan, level: int) -> Synopsis:
+    """Return the window of the merged `report` and the sample of `deltas`, which have the same rows."""
+    return attach_sample(report, add_samples(report.schema, deltas, shared, level))
 
 
 def add_files(
