@@ -80,7 +80,7 @@ def _list_processes(configs: Sequence[ServerConfig]) -> dict[str, RunProcess]:
     if nodes := [config for config in configs if isinstance(config, NodeConfig)]:
         first, listener = nodes[0], socket.create_server(("127.0.0.1", 0), backlog=4096)
         name = f"{first.node_id}-relay"
-        serve = partial(serve_relay, secret=first.secret, listener=listener)
+        serve = partial(serve_relay, secret=first.secret, listener=listener, host_id=first.host_id, tls=first.tls)
         processes[name] = partial(run_server, name, partial(serve_incarnation, first, serve))
         configs = [replace(config, relay_address=format_address(*listener.getsockname())) for config in nodes]
     return processes | {get_process_name(config): partial(run_configured_server, config) for config in configs}

@@ -1,7 +1,7 @@
 """The narrow key-value interface that every coordinator implements."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -133,7 +133,7 @@ class Coordinator(Protocol):
         """
         ...
 
-    def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
+    def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncGenerator[Snapshot, None]:
         """Yield all keys under `prefix` now (or `previous`) and after changes, surviving outages.
 
         Snapshots never go back. A change whose event was lost appears in a later snapshot, with its own revision.

@@ -24,7 +24,7 @@ from draftmark.coordinator.records import (
     encode_record,
     get_node_key,
 )
-from draftmark.coordinator.relay import watch_relay
+from draftmark.coordinator.relay import create_host_topology, serve_topology, watch_relay
 from draftmark.coordinator.silent_nodes import LIST_AWAITED_NODES, REPORT_SILENT_NODES, SilentNodes
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -95,14 +95,17 @@ async def open_context(config: ProcessConfig, coordinator: Coordinator | None = 
             coordinator = connect_coordinator(config.coordinator, config.secret)
             stack.push_async_callback(coordinator.close)
         rpc_client, rpc_server = RpcClient(config.secret, config.tls), RpcServer(config.secret, config.tls)
-        relay_address = config.relay_address if isinstance(config, NodeConfig) else None
-        watch = partial(watch_relay, relay_address or "", config.secret, incarnation=coordinator.incarnation)
-        topology = Topology(coordinator, watch if relay_address else None)
+        if isinstance(config, NodeConfig) and (address := config.relay_address):
+            watch = partial(watch_relay, address, config.secret, incarnation=coordinator.incarnation)
+            topology = Topology(coordinator, watch)
+        else:
+            topology = create_host_topology(coordinator, config.host_id, config.secret, config.tls)
         context = ProcessContext(config, coordinator, topology, rpc_client, rpc_server)
         for resource in (context.topology, rpc_client, rpc_server):
             stack.push_async_callback(resource.close)
         await context.topology.start()
         if isinstance(config, NodeConfig):
+            serve_topology(rpc_server, topology, coordinator)
             port = await rpc_server.start(config.listen_host, config.port)
             context.address = format_address(config.advertise_host, port)
         elif isinstance(config, GatewayConfig):

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncGenerator, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -110,7 +110,7 @@ class EmbeddedCoordinator:
             await self._call(COMMIT, CommitRequest(self._get_required_state(), dict(expected), dict(writes)))
         ).revision
 
-    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
+    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncGenerator[Snapshot, None]:
         snapshot = Snapshot() if previous is None else previous
         wait_s = 0.0
         while True:

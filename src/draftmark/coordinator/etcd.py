@@ -6,7 +6,7 @@ import random
 import re
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Mapping
+from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing
 from functools import partial
 from typing import TypeVar
@@ -228,7 +228,7 @@ class EtcdCoordinator:
             self._fence.observe_revision(response.header.revision)
         return response.header.revision if response.succeeded else None
 
-    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
+    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncGenerator[Snapshot, None]:
         snapshot = Snapshot() if previous is None else previous
         last_read, read_at_s = Snapshot(), _schedule_verification(snapshot) if snapshot.revision else 0.0
         while True:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncGenerator, Mapping
 
 import msgspec
 
@@ -66,7 +66,7 @@ class MemoryCoordinator:
                 self._change_events.pop(prefix).set()
         return self.revision
 
-    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
+    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncGenerator[Snapshot, None]:
         snapshot = await self.read_prefix(prefix)
         while True:
             yield snapshot

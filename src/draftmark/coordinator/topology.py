@@ -19,6 +19,7 @@ from draftmark.tasks import restart_on_failure, wait_for_result
 logger = logging.getLogger(__name__)
 
 _WATCH_WAIT_TIMEOUT_S = 1.0
+_WATCH_WAIT_S_PER_KEY = 2e-4  # A large topology's watch is throttled, and its refresh is costly.
 _MAX_START_BACKOFF_S = 5.0
 _RELAY_RETRY_DELAY_S = 30.0
 
@@ -39,10 +40,11 @@ class Topology:
         self.tables: dict[str, TableSchema] = {}
         self.controller: ControllerRecord | None = None
         self.settings = ClusterSettings()
+        self.node_change_count = 0
         self._coordinator = coordinator
         self._nodes_by_address: dict[str, NodeRecord] | None = None
         self._watch_relay = watch_relay
-        self._snapshot = Snapshot()
+        self.snapshot = Snapshot()
         self._last_read = Snapshot()  # It owes nothing to the watch, which can lose an event.
         self._listeners: list[Callable[[], object]] = []
         self._watch_task: asyncio.Task[None] | None = None
@@ -60,7 +62,7 @@ class Topology:
 
     @property
     def revision(self) -> int:
-        return self._snapshot.revision
+        return self.snapshot.revision
 
     async def start(self) -> None:
         """Load the records, waiting for the coordinator if it is unavailable, then follow changes."""
@@ -112,10 +114,10 @@ class Topology:
         def is_current() -> bool:
             if revision is None:
                 return any(self.get_revision(key) != expected[key] for key in expected)
-            return self._snapshot.revision >= revision
+            return self.snapshot.revision >= revision
 
         try:
-            async with asyncio.timeout(_WATCH_WAIT_TIMEOUT_S):
+            async with asyncio.timeout(_WATCH_WAIT_TIMEOUT_S + _WATCH_WAIT_S_PER_KEY * len(self.snapshot)):
                 while not is_current():
                     self._has_advanced.clear()
                     await self._has_advanced.wait()
@@ -139,16 +141,16 @@ class Topology:
         return len({node.host_id for node in self.nodes.values()})
 
     def get_entry(self, key: str) -> Entry | None:
-        return self._snapshot.get(key)
+        return self.snapshot.get(key)
 
     def get_revision(self, key: str) -> int:
         """Return the revision of the cached record at `key` (0 if absent), for a compare-and-swap."""
-        entry = self._snapshot.get(key)
+        entry = self.snapshot.get(key)
         return entry.revision if entry else 0
 
     def check_refusal(self) -> None:
         records.require_known_version(self.settings.format_version)
-        if entry := self._snapshot.get(records.REFUSAL_KEY):
+        if entry := self.snapshot.get(records.REFUSAL_KEY):
             raise DraftmarkError(ErrorCode.CORRUPT_DATA, entry.value.decode())
 
     async def _follow_changes(self) -> None:
@@ -166,9 +168,9 @@ class Topology:
 
     async def _follow_watch(self, watch: Callable[[Snapshot], AsyncIterator[Snapshot]]) -> None:
         """Apply only the differences between its snapshots, so that an event which it lost undoes no read."""
-        previous = self._snapshot
+        previous = self.snapshot
         async for snapshot in watch(previous):
-            if snapshot.revision >= self._snapshot.revision:
+            if snapshot.revision >= self.snapshot.revision:
                 self._apply_changes(snapshot.list_changes(previous), snapshot.revision)
                 previous = snapshot
 
@@ -177,9 +179,9 @@ class Topology:
         absent_keys: set[str] = set()
         while True:
             read = self._last_read = await self._coordinator.read_prefix(records.TOPOLOGY_PREFIX, self._last_read)
-            earlier_absent_keys, absent_keys = absent_keys, read.keys() - self._snapshot.keys()
-            if read.revision >= self._snapshot.revision or absent_keys <= earlier_absent_keys:
-                return self._apply_changes(read.list_changes(self._snapshot), read.revision)
+            earlier_absent_keys, absent_keys = absent_keys, read.keys() - self.snapshot.keys()
+            if read.revision >= self.snapshot.revision or absent_keys <= earlier_absent_keys:
+                return self._apply_changes(read.list_changes(self.snapshot), read.revision)
 
     def _apply_changes(self, changes: Mapping[str, Entry | None], revision: int) -> None:
         """`changes` are as of `revision`. Those that the cache already has, or has later ones for, are skipped."""
@@ -188,7 +190,7 @@ class Topology:
             for key, entry in changes.items()
             if (self.get_revision(key) < entry.revision if entry else 0 < self.get_revision(key) <= revision)
         }
-        self._snapshot = self._snapshot.apply_changes(changes, max(revision, self._snapshot.revision))
+        self.snapshot = self.snapshot.apply_changes(changes, max(revision, self.snapshot.revision))
         self._has_advanced.set()
         for key, entry in changes.items():
             try:
@@ -213,6 +215,7 @@ class Topology:
             self._is_refused.set()
         elif key.startswith(records.NODES_PREFIX):
             self._nodes_by_address = None
+            self.node_change_count += 1
         for prefix, collection, parse_id, record_type in self._collections:
             if key.startswith(prefix):
                 record_id = parse_id(key.removeprefix(prefix))
