@@ -23,6 +23,7 @@ ResultT = TypeVar("ResultT")
 
 REQUEST_TIMEOUT_S = 3.0
 _TOKEN_REPLACEMENT_INTERVAL_S = 15.0  # Checking a password takes CPU from an etcd that may just be overloaded.
+_KEEPALIVE_S = 120.0  # Above the interval of a large cluster's periodic reads, so that an election needs no handshake.
 _MAX_ACTIVE_REQUEST_COUNT = 256  # Per member.
 # With this header, a member that has no leader fails requests and cancels watches instead of blocking them.
 _REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-Hasleader": "true"}
@@ -72,7 +73,9 @@ class MemberPool:
         trace_config = aiohttp.TraceConfig()
         trace_config.on_connection_create_end.append(_count_connection)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=create_client_context(config.tls) or True),
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=_KEEPALIVE_S, ssl=create_client_context(config.tls) or True
+            ),
             trace_configs=[trace_config],
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),

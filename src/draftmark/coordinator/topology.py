@@ -19,7 +19,7 @@ from draftmark.tasks import restart_on_failure, wait_for_result
 logger = logging.getLogger(__name__)
 
 _WATCH_WAIT_TIMEOUT_S = 1.0
-_WATCH_WAIT_S_PER_KEY = 2e-4  # A large topology's watch is throttled, and its refresh is costly.
+_WATCH_WAIT_S_PER_KEY = 1e-3  # A refresh scans every key, and those of many writers would overload etcd.
 _MAX_START_BACKOFF_S = 5.0
 _RELAY_RETRY_DELAY_S = 30.0
 
@@ -116,8 +116,9 @@ class Topology:
                 return any(self.get_revision(key) != expected[key] for key in expected)
             return self.snapshot.revision >= revision
 
+        timeout_s = _WATCH_WAIT_TIMEOUT_S + _WATCH_WAIT_S_PER_KEY * len(self.snapshot) * random.uniform(1, 2)
         try:
-            async with asyncio.timeout(_WATCH_WAIT_TIMEOUT_S + _WATCH_WAIT_S_PER_KEY * len(self.snapshot)):
+            async with asyncio.timeout(timeout_s):
                 while not is_current():
                     self._has_advanced.clear()
                     await self._has_advanced.wait()
