@@ -134,7 +134,8 @@ def test_directly_bound_literals_give_the_predicate_of_the_binder(column_type, t
     numbers = [*NUMBERS, "8", "0.1", "7.005", "-0.0", "16777217", "9007199254740993", "9223372036854775806"]
     numbers += ["'7'::INT4", "'0.1'::FLOAT8", "'0.1'::FLOAT4", "'2.555'::NUMERIC", "'70000'::INT2", "1e-30", "NULL"]
     times = [*TIMES, "'2025-11-02 24:00'", "TIMESTAMP '2025-03-09 02:30:00.1234565'", "DATE '0001-01-01'"]
-    own_literals = STRINGS if column_type in ("TEXT", "BOOL") else times if column_type[:4] in "DATE TIME" else numbers
+    booleans = ["TRUE", "false", "'t'", "'off'"]
+    own_literals = {"TEXT": STRINGS, "BOOL": booleans, "DATE": times, "TIME": times}.get(column_type[:4], numbers)
     generator, direct_count = random.Random(column_type), 0
 
     def draw_literal():
@@ -152,7 +153,7 @@ def test_directly_bound_literals_give_the_predicate_of_the_binder(column_type, t
         assert describe_statement(parse_statement, sql, time_zone, schema) == expected, sql
         columns = list_compared_columns(schema, "t", time_zone)
         direct_count += compile_comparisons(parse_statement(sql).query.where, columns) is not None
-    assert direct_count > 30 or column_type == "BOOL"
+    assert direct_count > 30
 
 
 def test_statements_with_other_filters_share_a_template():

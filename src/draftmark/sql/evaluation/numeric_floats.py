@@ -20,9 +20,9 @@ from draftmark.sql.evaluation.vectors import (
 from draftmark.sql.expressions import Call, Constant, Expression, SqlType, get_scale
 
 _MAX_UNIT_COUNT = 1e15  # Below this many units of the last digit, one operation errs by less than half a unit.
-_MAX_SCALE = 22  # No larger power of ten is a float.
-_QUOTIENT_DIGIT_COUNT = 13
-_OPERATION_ERROR = 2.0**-51  # Relative to the largest of the operands and the result.
+MAX_SCALE = 22  # No larger power of ten is a float.
+QUOTIENT_DIGIT_COUNT = 13
+OPERATION_ERROR = 2.0**-51  # Relative to the largest of the operands and the result.
 
 
 def _map_values(vector: Vector, function: Callable[[np.ndarray], np.ndarray]) -> Vector:
@@ -63,12 +63,12 @@ def restore_digits(call: Call, operands: list[Vector], result: Vector) -> tuple[
     terms = [result, *operands] if call.name in ("+", "-") else [result]
     magnitudes = reduce(np.maximum, [np.abs(term.low.astype(np.float64)) for term in terms])
     if scale is None:  # A quotient has a double's precision, but one that terminates can equal another value.
-        factors = 10.0 ** np.clip(_QUOTIENT_DIGIT_COUNT - np.ceil(np.log10(magnitudes)), 0, _MAX_SCALE)
+        factors = 10.0 ** np.clip(QUOTIENT_DIGIT_COUNT - np.ceil(np.log10(magnitudes)), 0, MAX_SCALE)
         rounded = np.rint(result.low * factors) / factors
-        is_known &= np.abs(rounded - result.low) <= _OPERATION_ERROR * magnitudes
+        is_known &= np.abs(rounded - result.low) <= OPERATION_ERROR * magnitudes
         return _map_values(result, lambda values: np.where(is_known, rounded, values)), False
-    factor = 10.0 ** min(scale, _MAX_SCALE)
-    limit = _MAX_UNIT_COUNT / factor if scale <= _MAX_SCALE else 0.0
+    factor = 10.0 ** min(scale, MAX_SCALE)
+    limit = _MAX_UNIT_COUNT / factor if scale <= MAX_SCALE else 0.0
     result = _map_values(result, lambda each: np.where(np.abs(each) < limit, np.rint(each * factor) / factor, each))
     if not (is_long := is_known & (magnitudes >= limit)).any():
         return result, False
@@ -80,7 +80,7 @@ def sum_numbers(vector: Vector, operand: Expression, add_rows: Callable[[Vector]
     if operand.type is not SqlType.NUMERIC or vector.is_exact or (scale := get_scale(operand)) is None:
         return add_rows(vector)
     magnitude = np.abs(vector.low[find_zero_widths(vector)]).sum()
-    if scale <= _MAX_SCALE and magnitude * (factor := 10.0**scale) < _MAX_UNIT_COUNT:
+    if scale <= MAX_SCALE and magnitude * (factor := 10.0**scale) < _MAX_UNIT_COUNT:
         totals = add_rows(_map_values(vector, lambda values: np.rint(values * factor)))
         return _map_values(totals, lambda values: values / factor)
     if exact := convert_to_exact([vector], [operand]):

@@ -11,6 +11,7 @@ from numba import types
 from numba.extending import intrinsic, register_jitable
 
 from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.sql.evaluation.numeric_floats import MAX_SCALE, OPERATION_ERROR, QUOTIENT_DIGIT_COUNT
 
 # The address of the first value, that of the validity bitmap or 0, the bitmap's offset, and 1 for float64 or else 0.
 NumberBuffers = tuple[int, int, int, int]
@@ -19,6 +20,7 @@ IntervalBuffers = tuple[NumberBuffers, NumberBuffers, NumberBuffers]  # Of the e
 NO_MASK = np.zeros(0, np.bool_)  # Stands for None, which would need another signature.
 NATIVE_TYPE_IDS = frozenset({pa.float64().id, pa.int64().id})
 
+_MAX_UNIT_COUNT = 1e14  # Of the last digit. A float64 holds such a decimal with a margin.
 _FLOAT_TYPE_ID = pa.float64().id
 _compile_kernel: Any = create_kernel_decorator(error_model="numpy", no_cfunc_wrapper=True, _nrt=False)
 _compile_helper: Any = register_jitable(forceinline=True, no_cfunc_wrapper=True, error_model="numpy", _nrt=False)
@@ -206,6 +208,66 @@ def raise_rank_errors(
             errors[row] = np.inf
 
 
+@_compile_helper
+def _scale_number(value: float, divisor: float) -> float:
+    return value / divisor if divisor else np.float64(np.float32(value))
+
+
+@_compile_kernel
+def scale_cells(
+    cells: IntervalBuffers,
+    may_be_null: np.ndarray,
+    divisor: float,
+    is_quotient: bool,
+    values: np.ndarray,
+    validity: np.ndarray,
+    is_doubtful: np.ndarray,
+) -> bool:
+    """Divide `cells` by `divisor`, or round them to float32 if it is 0, as the evaluator does.
+
+    Fill the `values` of the three parts, the zeroed `validity` of the estimate and of the bounds, and the new mask of
+    possible NULLs. Return False if the evaluator would use decimals, because no cell has a width or one is too long.
+    """
+    has_width = False
+    for row in range(len(is_doubtful)):
+        estimate = _load_number(cells[0], row, 0.0)
+        low, high = _load_number(cells[1], row, -np.inf), _load_number(cells[2], row, np.inf)
+        for value in (estimate, low if low > -np.inf else 0.0, high if high < np.inf else 0.0):
+            if not abs(value) < _MAX_UNIT_COUNT:
+                return False
+        estimate, low, high = (
+            _scale_number(estimate, divisor),
+            _scale_number(low, divisor),
+            _scale_number(high, divisor),
+        )
+        if is_quotient and low == high:  # See `restore_digits`.
+            factor = 10.0 ** min(max(QUOTIENT_DIGIT_COUNT - np.ceil(np.log10(abs(low))), 0.0), MAX_SCALE)
+            rounded = np.rint(low * factor) / factor
+            if abs(rounded - low) <= OPERATION_ERROR * abs(low):
+                estimate = low = high = rounded
+        has_estimate, has_bounds = not _is_null(cells[0], row), not _is_always_null(cells, may_be_null, row)
+        values[0, row], values[1, row], values[2, row] = estimate, low, high
+        validity[0, row >> 3] |= has_estimate << (row & 7)
+        validity[1, row >> 3] |= has_bounds << (row & 7)
+        is_doubtful[row] = has_bounds and (_is_marked(may_be_null, row) or not has_estimate)
+        has_width |= has_bounds and low != high
+    return has_width
+
+
+@_compile_kernel
+def write_decimals(numbers: NumberBuffers, factor: float, words: np.ndarray, validity: np.ndarray) -> bool:
+    """Write `numbers` times `factor` as int128, with NULL for infinity. Return False unless all are near an integer."""
+    for row in range(len(words)):
+        value = _load_number(numbers, row, np.inf)
+        is_valid = abs(value) < np.inf
+        units = np.rint(value * factor) if is_valid else 0.0
+        if is_valid and not (abs(units) < _MAX_UNIT_COUNT and abs(value * factor - units) < 0.25):
+            return False
+        words[row, 0], words[row, 1] = int(units), int(units) >> 63
+        validity[row >> 3] |= is_valid << (row & 7)
+    return True
+
+
 def compile_cell_kernels() -> None:
     values, mask, errors, rows = pa.array([1]), np.ones(1, np.bool_), np.zeros(1), np.arange(1)
     cells = (numbers := locate_numbers(values), numbers, numbers)
@@ -215,3 +277,5 @@ def compile_cell_kernels() -> None:
     raise_relative_errors(cells, mask, 0.0, errors)
     mark_visible_errors(cells, True, 0.0, 0.0, mask, mask)
     raise_rank_errors(cells, mask, rows, rows, True, True, True, errors)
+    scale_cells(cells, mask, 1.0, False, np.empty((3, 1)), np.zeros((2, 1), np.uint8), mask)
+    write_decimals(numbers, 1.0, np.empty((1, 2), np.int64), np.zeros(1, np.uint8))

@@ -14,10 +14,11 @@ from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 from draftmark.sql.evaluation.evaluator import evaluate_vector
 from draftmark.sql.evaluation.frames import Frame, fill_mask
 from draftmark.sql.evaluation.vectors import Vector, store_vector
-from draftmark.sql.execution.cell_errors import compute_relative_errors, is_native_interval, locate_interval
+from draftmark.sql.execution.cell_errors import compute_relative_errors, locate_interval
 from draftmark.sql.execution.cell_kernels import raise_rank_errors
+from draftmark.sql.execution.scaled_cells import find_native_column
 from draftmark.sql.execution.selection import Selection
-from draftmark.sql.expressions import TRUE, Call, Expression, Slot, SortKey
+from draftmark.sql.expressions import TRUE, Call, Expression, SortKey
 from draftmark.sql.planning.plan import Stage, collect_slot_indices
 
 _COMPARISONS = ("<", "<=", ">", ">=")
@@ -110,7 +111,7 @@ def _record_rank_errors(
             return
         expression, is_relative = key.expression, stage.has_relative_error(key.expression)
         options = key.is_descending, key.is_nulls_first, is_relative
-        if is_relative and type(expression) is Slot and is_native_interval(column := frame.columns[expression.index]):
+        if is_relative and (column := find_native_column(expression, frame)):
             raise_rank_errors(*locate_interval(column), ahead, behind, *options, errors)
             if key is stage.sort_keys[-1]:
                 return

@@ -8,13 +8,14 @@ import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval
-from draftmark.sql.evaluation.evaluator import check_concatenation_bytes, evaluate_expression
+from draftmark.sql.evaluation.evaluator import check_concatenation_bytes
 from draftmark.sql.evaluation.frames import Frame, fill_mask, is_exact_interval
 from draftmark.sql.execution.cell_errors import compute_relative_errors, raise_row_errors
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.contenders import compute_selection_errors
 from draftmark.sql.execution.group_ids import assign_group_ids
 from draftmark.sql.execution.precision import ErrorTarget
+from draftmark.sql.execution.scaled_cells import evaluate_column
 from draftmark.sql.execution.selection import Selection, select_rows
 from draftmark.sql.execution.visible_errors import classify_cells
 from draftmark.sql.expressions import build_needs_exact_error
@@ -116,7 +117,7 @@ class Projection:
 def _evaluate_outputs(stage: Stage, frame: Frame) -> Frame:
     check_cell_count(frame.row_count, len(stage.outputs))
     check_concatenation_bytes(stage.outputs, frame)
-    columns = [evaluate_expression(output, frame) for output in stage.outputs]
+    columns = [evaluate_column(output, frame) for output in stage.outputs]
     return Frame(columns, frame.row_count, *frame.masks, frame.group_ids)
 
 

@@ -13,6 +13,7 @@ from draftmark.sql.evaluation.frame_types import convert_to_result
 from draftmark.sql.execution.cell_errors import is_native_interval, locate_interval
 from draftmark.sql.execution.cell_kernels import has_misleading_cell
 from draftmark.sql.execution.precision import is_number_type
+from draftmark.sql.execution.scaled_cells import convert_scaled_floats
 from draftmark.sql.expressions import SqlType
 
 
@@ -31,7 +32,9 @@ def convert_interval(interval: Interval, sql_type: SqlType, result_type: pa.Data
     Zero width reads as exact, so a value that may be NULL instead loses such bounds, unless it `is_sum`. Three NULLs
     read as a certain NULL, so an unbounded value without an estimate gets the limits of its type.
     """
-    cells = convert_to_result([interval.estimate, interval.low, interval.high], sql_type, result_type)
+    parts = [interval.estimate, interval.low, interval.high]
+    cells = convert_scaled_floats(parts, result_type) if type(result_type) is pa.Decimal128Type else None
+    cells = cells or convert_to_result(parts, sql_type, result_type)
     if interval.may_be_null is None:
         return cells
     estimate, *bounds = cells

@@ -47,8 +47,8 @@ def build_table(
             assert len(has_rows) == row_count
             pack_false_bits(np.ascontiguousarray(has_rows), bits)
         arrays.append(pa.Array.from_buffers(_FLAG_TYPE, row_count, [None, pa.py_buffer(bits)]))
-    for cells in outputs:
-        if type(cells[0]) in _DECIMAL_TYPES:
+    for cells, output_format in zip(outputs, plan.output_formats, strict=True):
+        if type(cells[0]) in _DECIMAL_TYPES and cells[0].type != output_format.result_type:
             schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
             break
     return pa.Table.from_arrays(arrays, schema=schema)

@@ -8,9 +8,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
-from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_expression
+from draftmark.sql.evaluation.evaluator import evaluate_condition
 from draftmark.sql.evaluation.frames import Frame, fill_mask
 from draftmark.sql.execution.precision import NATIVE_NUMBER_TYPES
+from draftmark.sql.execution.scaled_cells import evaluate_column
 from draftmark.sql.expressions import TRUE, SortKey
 from draftmark.sql.planning.plan import Stage, collect_slot_indices
 
@@ -28,7 +29,7 @@ class Selection(NamedTuple):
 def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _SortColumns:
     columns: _SortColumns = []
     for expression, is_descending, is_nulls_first in sort_keys:
-        values = evaluate_expression(expression, frame).estimate
+        values = evaluate_column(expression, frame).estimate
         if values.null_count and is_nulls_first:
             columns.append((values.is_null(), True))
         columns.append((values, is_descending))

@@ -11,7 +11,7 @@ from typing import Any
 from draftmark.errors import DraftmarkError
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate, RangeCondition, TextCondition
-from draftmark.sql.binding.literals import convert_wall_clock, parse_timestamp
+from draftmark.sql.binding.literals import convert_wall_clock, parse_boolean, parse_timestamp
 from draftmark.sql.binding.operators import parse_constant
 from draftmark.sql.binding.table_scope import decode_column
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
@@ -56,6 +56,10 @@ def _read_text(node: Any) -> str:
     return node.value
 
 
+def _read_boolean(node: Any) -> bool:
+    return node.value if type(node) is Literal and type(node.value) is bool else parse_boolean(_read_text(node))
+
+
 class ComparedColumn:
     """Converts literals to the stored values of a column."""
 
@@ -94,6 +98,9 @@ class ComparedColumn:
     def compile_list(self, members: tuple[Node, ...], is_negated: bool) -> Predicate:
         if self.type is SqlType.TEXT:
             return TextCondition(self.name, "in", tuple(sorted(set(map(_read_text, members)))), is_negated)
+        if self.type is SqlType.BOOLEAN:
+            truth_values = {_read_boolean(member) != is_negated for member in members}
+            return TextCondition(self.name, "in", tuple([str(value).lower() for value in sorted(truth_values)]))
         if len(members) > 1 and (self._is_time or self.type is SqlType.REAL):  # The members take a common type.
             raise _DeclinedError
         ranges = sorted({(self.find_edge(member, False), self.find_edge(member, True)) for member in members})
@@ -109,7 +116,7 @@ def list_compared_columns(schema: TableSchema, alias: str, time_zone: str) -> di
     columns: dict[Node, ComparedColumn] = {}
     for column in schema.columns:
         sql_type = decode_column(column).type
-        if not (column.is_dropped or column.name in schema.unmodeled_columns or sql_type is SqlType.BOOLEAN):
+        if not (column.is_dropped or column.name in schema.unmodeled_columns):
             compared = ComparedColumn(column.name, sql_type, column.scale, time_zone)
             columns[Name(column.public_name)] = columns[Name(column.public_name, alias)] = compared
     return columns
@@ -145,7 +152,7 @@ def compile_comparisons(condition: Node | None, columns: dict[Node, ComparedColu
             if (column := columns.get(item.arguments[0])) is None:
                 return None
             previous = predicates.get(column.name)
-            if item.name in _RANGE_ENDS and column.type is not SqlType.TEXT:
+            if item.name in _RANGE_ENDS and column.type not in (SqlType.TEXT, SqlType.BOOLEAN):
                 predicates[column.name] = _narrow_range(column, item, previous)
             elif item.name in _LIST_OPERATORS and previous is None:
                 predicates[column.name] = column.compile_list(item.arguments[1:], item.name == "<>")
