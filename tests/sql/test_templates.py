@@ -1,6 +1,7 @@
-"""The template cache and the recognizer of simple filters, against the general parser and planner."""
+"""The templates of statements and filters, and directly bound literals, against the general parser and planner."""
 
 import random
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -8,8 +9,8 @@ from msgspec.structs import replace
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.schema import Column
+from draftmark.sql.parsing.filter_templates import parse_filter
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
-from draftmark.sql.parsing.simple_filters import find_simple_filter
 from draftmark.sql.parsing.tokens import DIALECT
 from draftmark.sql.planning.column_comparisons import compile_comparisons, list_compared_columns
 from draftmark.sql.planning.filters import Prerequisites
@@ -89,10 +90,42 @@ def test_cached_statement_equals_the_uncached_one(frame):
         connector = generator.choice((" AND ", " AND ", "\nand\t", " OR ", " AND NOT "))
         condition = connector.join(draw_comparison(generator) for _ in range(generator.randint(1, 3)))
         sql, time_zone = frame.format(condition), generator.choice(("UTC", "America/Chicago"))
-        simple_count += find_simple_filter(f" WHERE {condition}") is not None
+        simple_count += parse_filter(f" WHERE {condition}") is not None
         expected = describe_statement(parse_uncached_statement, sql, time_zone)
         assert describe_statement(parse_statement, sql, time_zone) == expected, sql
     assert 30 < simple_count < 110
+
+
+CONJUNCTS = [
+    "cost BETWEEN 1e40 AND #",
+    *("lane IS NOT NULL", "lane NOT IN (?, ?)", "cost NOT BETWEEN # AND #", "NOT cost > #", "lane LIKE ?", "TRUE"),
+    *(
+        "(cost > # OR lane = ?)",
+        "(cost > # AND pieces < #)",
+        "cost > # OR pieces BETWEEN # AND #",
+        "# < cost",
+        "#",
+        "?",
+    ),
+    *("ts > now() - INTERVAL ?", "ts > now() - INTERVAL # day", "ts > now() - INTERVAL ? day", "cost * # / # > -#"),
+    *("date_trunc(?, ts) = DATE ?", "extract(? FROM ts) = #", "ts AT TIME ZONE ? > ?", "lane = ANY(?)", "lane = ? ?"),
+    *("cost::numeric(#, #) = #", "CASE WHEN cost > # AND pieces > # THEN ? END = ?", "substring(lane FROM #) = ?"),
+    *("substring(lane FOR #) = ?", "trim(? FROM lane) = ?", "lane = E?", "lane = U&?", "lane = $$?$$", '"#" = #'),
+    *("cost > # --#", "cost > # /* ? AND */", "cost > #e-#", "cost > .#", "cost > #.", "cost > #x", "cost IN (#,)"),
+    *("cost > (SELECT #)", "sum(cost) > #", "cost BETWEEN #", "cost > #)", "(cost > #", "cost > # OFFSET #", ""),
+]
+
+
+def test_any_conjunct_parses_as_in_the_general_parser():
+    generator, template_count = random.Random(1), 0
+    literals = {"#": ["0", "1", "12", "2.50", "9" * 41], "?": ["''", "'1'", "'day'", "'2 hours'", "'{a,b}'", "'UTC'"]}
+    for conjunct in CONJUNCTS * 20:
+        condition = " AND ".join(generator.sample([conjunct, "cost > #", "lane = ?"], generator.randint(2, 3)))
+        condition = re.sub("[#?]", lambda match: generator.choice(literals[match[0]]), condition)
+        sql = FRAMES[1].format(condition)
+        template_count += parse_filter(sql) is not None
+        assert describe_statement(parse_statement, sql) == describe_statement(parse_uncached_statement, sql), sql
+    assert template_count > 300
 
 
 def test_keywords_in_place_of_a_column_parse_as_in_the_general_parser():

@@ -11,10 +11,10 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.parsing.ddl import parse_definition, parse_show, parse_truncate
+from draftmark.sql.parsing.filter_templates import FILTER_MARKER, parse_filter
 from draftmark.sql.parsing.postgres_grammar import check_postgres_reading
 from draftmark.sql.parsing.query_statements import QUERY_START_TYPES, parse_creation, parse_insert, parse_select
 from draftmark.sql.parsing.roles import parse_any_grant, parse_create_role
-from draftmark.sql.parsing.simple_filters import find_simple_filter
 from draftmark.sql.parsing.statements import (
     MAX_TEMPLATE_COUNT,
     DeleteRows,
@@ -46,7 +46,6 @@ _CLAUSE_TYPES = frozenset({
 })  # fmt: skip
 _MAX_TEMPLATE_SQL_LENGTH = 2048
 _SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
-_FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
 
 
 def _parse_delete(tokens: list[Token], text: str, parameters: Parameters) -> DeleteRows:
@@ -72,11 +71,11 @@ def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
 
 @lru_cache(MAX_TEMPLATE_COUNT)
 def _parse_template(text: str) -> Select | None:
-    """Return None if `text` has a _FILTER_MARKER that is not the whole WHERE clause of the outermost query."""
+    """Return None if `text` has a FILTER_MARKER that is not the whole WHERE clause of the outermost query."""
     select = parse_select(tokenize_statement(text), text)
     query = select.query
-    if _FILTER_MARKER in text:
-        if query.where != Name(_FILTER_MARKER):
+    if FILTER_MARKER in text:
+        if query.where != Name(FILTER_MARKER):
             return None
         query = replace(query, where=None)
     return Select(select.table_name, query, QueryTemplate(query))
@@ -87,14 +86,14 @@ def _get_template(text: str) -> Select | None:
 
 
 def parse_statement(text: str) -> Statement:
-    """Parse `text`. Of a SELECT with a simple filter, only the filter is parsed if the rest has been before."""
+    """Parse `text`. A SELECT is cached without its WHERE clause, whose conjuncts are cached without their literals."""
     is_within_limits = len(text) <= MAX_SQL_LENGTH and 2 * text.count(",") < MAX_TOKEN_COUNT  # 2 tokens a list item.
-    if is_within_limits and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
-        if (simple_filter := find_simple_filter(text)) is None:
+    if is_within_limits and _SELECT_PATTERN.match(text) and FILTER_MARKER not in text:
+        if (parsed_filter := parse_filter(text)) is None:
             return _get_template(text) or parse_uncached_statement(text)
-        start, end, condition = simple_filter
+        start, end, condition = parsed_filter
         with suppress(DraftmarkError):  # The error is repeated below, in terms of the original text.
-            if select := _get_template(f'{text[:start]}"{_FILTER_MARKER}"{text[end:]}'):
+            if select := _get_template(f'{text[:start]}"{FILTER_MARKER}"{text[end:]}'):
                 return Select(select.table_name, replace(select.query, where=condition), select.template)
     return parse_uncached_statement(text)
 

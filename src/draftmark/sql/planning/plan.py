@@ -424,12 +424,12 @@ class SelectPlan:
         _ = self.output_formats, stage.has_relative_errors, stage.evaluates_only_slots
         return stage
 
-    def replace_condition(self, condition: Expression) -> "SelectPlan":
-        """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
+    def replace_condition(self, condition: Expression, reads_clock: bool) -> "SelectPlan":
+        """Return the plan with another WHERE clause. It must aggregate the table, without subqueries or now()."""
         scan = self.stage.source
         assert isinstance(scan, AggregateScan)
         fields = scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups, scan.is_selected
-        return self._replace_scan(AggregateScan(TableRows(condition), *fields))
+        return self._replace_scan(AggregateScan(TableRows(condition), *fields), reads_clock)
 
     def replace_predicate(self, predicate: Predicate) -> "SelectPlan":
         """As `replace_condition`. The scan must have no prerequisites, and its keys no conditions."""
@@ -438,12 +438,12 @@ class SelectPlan:
         ((cases, aggregation),) = scan.static_aggregations
         aggregations = [(cases, msgspec.structs.replace(aggregation, predicate=predicate))]
         rows = TableRows(TRUE, None, False, predicate)
-        return self._replace_scan(_copy_with_properties(scan, rows=rows, static_aggregations=aggregations))
+        return self._replace_scan(_copy_with_properties(scan, rows=rows, static_aggregations=aggregations), False)
 
-    def _replace_scan(self, scan: AggregateScan) -> "SelectPlan":
+    def _replace_scan(self, scan: AggregateScan, reads_clock: bool) -> "SelectPlan":
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
         stage = _copy_with_properties(self._shared_stage, source=scan)
-        return _copy_with_properties(self, stage=stage, aggregations=aggregations)
+        return _copy_with_properties(self, stage=stage, aggregations=aggregations, reads_clock=reads_clock)
 
     def adjust_confidence(self, confidence: float) -> float:
         """Return the confidence that each measure needs for every output's interval to hold at `confidence`.

@@ -283,7 +283,7 @@ def plan_select(
         if columns and (predicate := compile_comparisons(query.where, columns)) is not None:
             return plan.replace_predicate(predicate)
         condition = Binder(build_table_scope(schema, alias), clock).bind_condition(query.where, "WHERE")
-        return plan.replace_condition(substitute_condition(condition, schema, is_exact))
+        return plan.replace_condition(substitute_condition(condition, schema, is_exact), clock.is_read)
     return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact, statement.target)
 
 
