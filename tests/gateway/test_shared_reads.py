@@ -153,3 +153,24 @@ def test_catalog_does_not_renew_its_lease_from_a_read_of_a_newer_version():
         await cancel_tasks(renewals)
 
     asyncio.run(run())
+
+
+def test_each_wait_for_a_stalled_read_has_its_own_timeout(monkeypatch):
+    async def run():
+        coordinator, may_answer = MemoryCoordinator(), asyncio.Event()
+
+        async def stall_read(key, min_revision):
+            await may_answer.wait()
+            return [None]
+
+        monkeypatch.setattr(coordinator, "read_majority", stall_read)
+        (reader,) = create_readers([coordinator])
+        *short_waits, long_wait = (asyncio.create_task(reader.read_floor(timeout_s)) for timeout_s in (0.05, 0.01, 600))
+        for wait in short_waits:
+            with pytest.raises(TimeoutError):
+                await wait
+        may_answer.set()
+        assert await long_wait == 0
+        await reader.close()
+
+    asyncio.run(run())

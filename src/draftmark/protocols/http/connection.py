@@ -73,7 +73,8 @@ class HttpConnection(asyncio.Protocol):
         self._limits.connections.remove_connection(self._evict_connection)
         self._idle_timer.cancel()
         self._ignore_input()
-        self._requests.clear()
+        while self._requests:  # The channel may refer to one, and a cycle would keep its body.
+            self._requests.pop().chunks.clear()
         self._receiving = None
         if self.task:
             self.task.cancel()
