@@ -19,10 +19,12 @@ from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.node import hosted_replica, replica_host, snapshots
 from draftmark.node.data_directory import ReplicaDirectory
 from draftmark.replication import settings
+from draftmark.replication.messages import Commit
 from draftmark.replication.override import force_recovery
 from draftmark.replication.survey import survey_nodes
 from draftmark.storage import checkpoints, wal
 from draftmark.storage.data_files import DataFile
+from draftmark.storage.shard_state import MAX_TICK
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal_segment import SegmentWriter, WalRecord
 from tests.replication.local_cluster import wait_until, with_cluster
@@ -493,6 +495,26 @@ async def test_only_copy_with_a_damaged_file_exits_and_an_override_loses_only_th
     assert [path.name for path in cluster.directory.glob("a/shards/0/corrupt/*")] == [previous_paths[0].name]
 
 
+@with_cluster
+async def test_followers_learn_of_committed_rows_without_a_message_of_their_own(cluster, monkeypatch):
+    await cluster.create_shard("abc")
+    await cluster.wait_for_replication()
+    primary, commits = cluster.hosts[cluster.record.primary]._replicas[0], []
+    send_message = primary.send_message
+
+    def record_message(peer, message):
+        if isinstance(message, Commit):
+            commits.append(message.commit_index)
+        send_message(peer, message)
+
+    monkeypatch.setattr(primary, "send_message", record_message)
+    await cluster.write_rows()
+    await wait_until(lambda: all(host.get_store(0).count_rows(0, MAX_TICK) for host in cluster.hosts.values()))
+    assert not commits
+    await cluster.close_tick()
+    assert set(commits) == {primary.state.log.last_index}
+
+
 @pytest.mark.parametrize("is_applied", [True, False])
 @with_cluster
 async def test_damaged_log_entry_stops_no_node(cluster, monkeypatch, is_applied):
@@ -505,6 +527,7 @@ async def test_damaged_log_entry_stops_no_node(cluster, monkeypatch, is_applied)
         if not is_applied:
             patch.setattr(hosted, "_prepare_next_entry", lambda: False)
         await cluster.write_rows()
+        await wait_until(lambda: hosted.state.commit_index == hosted.state.log.last_index)
         record = hosted.state.log.get_payload(hosted.state.log.last_index)
         record.evict()
         with record.segment.path.open("r+b") as file:

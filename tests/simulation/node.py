@@ -65,10 +65,10 @@ class Node:
         self.paused_until_s = 0.0
         self._reset_volatile_state()
 
-    def propose(self, payload: bytes, handle_result: Callable[[Result], None]) -> None:
+    def propose(self, payload: bytes, handle_result: Callable[[Result], None], is_awaited: bool = True) -> None:
         def run() -> None:
             try:
-                self._proposals[self.replica.propose(payload)] = handle_result
+                self._proposals[self.replica.propose(payload, is_awaited)] = handle_result
             except DraftmarkError as error:
                 self._cluster.history.event_counts[f"refusals: {error.code}"] += 1
 

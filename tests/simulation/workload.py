@@ -24,7 +24,7 @@ class Producer:
         """Send a new piece, or `piece_id` again, once."""
         piece_id = piece_id or b"%d" % next(self._numbers)
         payload = encode_entry([AppendRows(_SCHEMA, [Piece(piece_id, MAX_TICK, 1)], [])])
-        self._cluster.nodes[node_id].propose(payload, partial(self._handle_result, piece_id))
+        self._cluster.nodes[node_id].propose(payload, partial(self._handle_result, piece_id), is_awaited=False)
         return piece_id
 
     def run(self, until_s: float) -> None:

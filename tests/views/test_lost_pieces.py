@@ -177,7 +177,7 @@ def test_archive_returns_the_record_of_the_repair(tmp_path):
 
 def test_routing_is_found_only_for_the_same_rows_and_chunks():
     identity = BatchIdentity("table", "key", b"digest", 100)
-    routing = identity.assign_batch_id(Routing(b"", 500, map_version=3))
+    routing = identity.assign_batch_id(Routing(b"random bytes", 500, map_version=3))
     keys = {7: StoredKey(0, routing.batch_id + bytes(4))}
     proposal = Routing(b"", 900, map_version=5)
     assert identity.find_routing(proposal, range(6), keys) == replace(routing, chunk_row_count=900)

@@ -8,7 +8,6 @@ are stored. So a shard either has released them, and lacks none, or still has a 
 """
 
 import hashlib
-import secrets
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -35,8 +34,8 @@ class BatchIdentity(NamedTuple):
     row_count: int
 
     def assign_batch_id(self, routing: Routing, nonce: bytes = b"") -> Routing:
-        """Return `routing` with an id of `nonce`, by default a random one, and a checksum."""
-        nonce = nonce or secrets.token_bytes(_NONCE_BYTES)
+        """Return `routing` with an id of `nonce`, by default the start of its random id, and a checksum."""
+        nonce = nonce or routing.batch_id[:_NONCE_BYTES]
         starts = [chunk.start for chunk in list_chunks(routing, self.row_count)]
         target = routing.map_version if routing.shard_id is None else -1 - routing.shard_id
         key = self.idempotency_key.encode(errors="surrogatepass")

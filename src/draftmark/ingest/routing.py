@@ -2,6 +2,9 @@
 
 A key hashes to one of SLOT_COUNT slots. A slot belongs to one shard by jump consistent hashing (Lamping and Veach,
 2014), so a new shard takes only its share of the slots. A hot slot is instead spread over listed shards.
+
+A small chunk sends the rows of each group of consecutive shard ids to one shard of that group, so that its messages do
+not grow with the cluster. journal/node-cpu.md has the trade-off.
 """
 
 import heapq
@@ -19,15 +22,19 @@ from draftmark.kernel_cache import create_kernel_decorator
 MAX_IMBALANCE = 1.5
 TARGET_IMBALANCE = 1.3
 MAX_SPREAD_SLOT_COUNT = 4096
+# With `find_group_size`, these are part of the format: a retry must cut the same pieces.
+_MIN_FAN_OUT, _MIN_PIECE_ROW_COUNT = 16, 256
+_MAX_GROUP_SIZE = 256  # One byte of a piece's id selects the shard of each group.
 
 
 class RoutingMap(msgspec.Struct, frozen=True):
     shard_ids: tuple[int, ...]  # Ascending, including the excluded shards.
     excluded_shard_ids: tuple[int, ...] = ()  # Their slots are rehashed over the others.
     spread_slots: dict[int, tuple[int, ...]] = {}
+    max_group_size: int = 1  # A power of 2, so that groups nest. It never falls from one version to the next.
 
     def find_shards(self, slots: np.ndarray) -> set[int]:
-        """Return every shard to which this map can route a row in one of the uint16 `slots`."""
+        """Return every shard to which this map can route a row in one of the uint16 `slots`, without groups."""
         return {
             shard_id
             for slot, default_shard in zip(slots.tolist(), self.find_default_shards(slots).tolist(), strict=True)
@@ -42,10 +49,18 @@ class RoutingMap(msgspec.Struct, frozen=True):
         return shard_ids[_hash_slots(slots, np.isin(shard_ids, self.excluded_shard_ids))]
 
 
+def find_group_size(row_count: int, shard_count: int) -> int:
+    """Return the smallest size of groups with which a chunk of `row_count` rows has few pieces, or large ones."""
+    fan_out = max(_MIN_FAN_OUT, row_count // _MIN_PIECE_ROW_COUNT)
+    return 1 if row_count <= fan_out else min(1 << ((shard_count - 1) // fan_out).bit_length(), _MAX_GROUP_SIZE)
+
+
 class Router:
     """A routing map expanded into arrays."""
 
     def __init__(self, routing_map: RoutingMap) -> None:
+        self._map = routing_map
+        self._included_shard_ids = np.setdiff1d(routing_map.shard_ids, routing_map.excluded_shard_ids).astype(np.int32)
         counts = np.ones(SLOT_COUNT, np.int32)
         spreads = {slot: ids for slot in routing_map.spread_slots if (ids := routing_map.get_spread_shards(slot))}
         counts[list(spreads)] = [len(shard_ids) for shard_ids in spreads.values()]
@@ -56,7 +71,13 @@ class Router:
 
     def route_rows(self, slots: np.ndarray, piece_id: bytes) -> np.ndarray:
         """Return the int32 shard id of each row of a chunk. Rows of a spread slot are assigned pseudorandomly."""
-        return _route_rows(slots, self._offsets, self._targets, hash_piece_id(piece_id))
+        shard_ids = _route_rows(slots, self._offsets, self._targets, hash_piece_id(piece_id))
+        group_size = min(find_group_size(len(slots), len(self._map.shard_ids)), self._map.max_group_size)
+        if group_size == 1:
+            return shard_ids
+        counts = np.bincount(self._included_shard_ids // group_size)
+        indices = counts.cumsum() - 1 - piece_id[0] % np.maximum(counts, 1)
+        return self._included_shard_ids.take(indices).take(shard_ids // group_size)
 
 
 def hash_piece_id(piece_id: bytes) -> int:

@@ -126,9 +126,12 @@ class RoutingHistory:
 
     def find_shards(self, slots: np.ndarray) -> set[int]:
         maps = (*self._retired.plain_maps, *self.maps.values())
+        all_shard_ids = set[int]().union(*(routing_map.shard_ids for routing_map in maps))
         if self._retired.has_scattered_slot(slots):
-            return set().union(*(routing_map.shard_ids for routing_map in maps))
-        return set().union(*(routing_map.find_shards(slots) for routing_map in maps))
+            return all_shard_ids
+        size = self.newest_map.max_group_size
+        groups = {shard_id // size for routing_map in maps for shard_id in routing_map.find_shards(slots)}
+        return {shard_id for shard_id in all_shard_ids if shard_id // size in groups}
 
     async def load_maps(self, through_tick: int | None = None, lagging_shards: LaggingShards = None) -> None:
         """Load the maps that can have routed rows stamped up to `through_tick`, or up to now.
@@ -210,7 +213,7 @@ class RoutingHistory:
             del self.maps[version], self._created_ticks[version], self._loaded_at_s[version]
 
     def _append_map(self, stored: _StoredMap) -> None:
-        self.maps[self.version_count] = RoutingMap(stored.shard_ids, stored.excluded_shard_ids, stored.spread_slots)
+        self.maps[self.version_count] = RoutingMap(*(getattr(stored, name) for name in RoutingMap.__struct_fields__))
         self._created_ticks[self.version_count] = stored.created_tick
         self._loaded_at_s[self.version_count] = time.monotonic()
         self.version_count += 1

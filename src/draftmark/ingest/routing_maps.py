@@ -2,7 +2,10 @@
 
 import asyncio
 import logging
+import secrets
+import statistics
 import time
+from collections import deque
 from functools import lru_cache
 
 import numpy as np
@@ -11,8 +14,9 @@ from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.records import TICK_KEY, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.hashing import SLOT_COUNT
-from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts, balance_map
+from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts, balance_map, find_group_size
 from draftmark.ingest.routing_history import RESELECTION_INTERVAL_S, FetchUsedVersions, LaggingShards, RoutingHistory
+from draftmark.storage.commands import BATCH_ID_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +28,9 @@ UPDATE_RETRY_S = 2.0
 # Past this many unretired versions, balancing adds at most one per interval.
 MAX_UNPACED_VERSION_COUNT = 64
 PACED_BALANCING_INTERVAL_US = 900_000_000
+# Larger groups widen every later read of one key, so most of this many recent batches must need them.
+GROUPING_BATCH_COUNT = 32
+GROUP_TURN_S = 2.0  # For this long, a gateway's batches use the same shard of each group, so that they share messages.
 
 ShardSets = tuple[tuple[int, ...], tuple[int, ...]]  # All shard ids, and the excluded ones.
 
@@ -49,6 +56,8 @@ class RoutingMaps:
         self._slot_row_counts = np.zeros(SLOT_COUNT, np.int64)
         self._window_row_count = 0
         self._unbalanced_row_count = 0  # Rows observed since the last balancing.
+        self._batch_row_counts = deque[int](maxlen=GROUPING_BATCH_COUNT)
+        self._turn_byte, self._turn_end_s = b"", 0.0
         self._get_router = lru_cache(maxsize=4)(lambda version: Router(history.maps[version]))
 
     @property
@@ -59,7 +68,14 @@ class RoutingMaps:
     def find_home_shard(self, batch_key: bytes) -> int:
         return self.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(self.home_shard_ids)]
 
+    def create_batch_id(self) -> bytes:
+        """Return random bytes, of which the first selects the shard of each group in `Router.route_rows`."""
+        if time.monotonic() >= self._turn_end_s:
+            self._turn_byte, self._turn_end_s = secrets.token_bytes(1), time.monotonic() + GROUP_TURN_S
+        return self._turn_byte + secrets.token_bytes(BATCH_ID_BYTES - 1)
+
     def observe_traffic(self, slots: np.ndarray) -> None:
+        self._batch_row_counts.append(len(slots))
         add_slot_counts(self._slot_row_counts, slots)
         self._window_row_count += len(slots)
         self._unbalanced_row_count += len(slots)
@@ -104,12 +120,18 @@ class RoutingMaps:
         await self._history.load_maps(through_tick, lagging_shards)
         return self._history.find_shards(slots)
 
+    def _find_needed_group_size(self, shard_count: int) -> int:
+        if len(self._batch_row_counts) < GROUPING_BATCH_COUNT:
+            return 1
+        return statistics.median_low(find_group_size(row_count, shard_count) for row_count in self._batch_row_counts)
+
     def _needs_update(self, shard_sets: ShardSets) -> bool:
         if self._current_version is None:
             return True
         current = self._history.maps[self._current_version]
         is_outdated = not self._is_fixed and (current.shard_ids, current.excluded_shard_ids) != shard_sets
         is_outdated |= time.monotonic() - self._selected_at_s > RESELECTION_INTERVAL_S
+        is_outdated |= self._find_needed_group_size(len(current.shard_ids)) > current.max_group_size
         # Balance each time that the sample doubles, then at fixed intervals.
         required_count = min(self._window_row_count // 2, MAX_ROWS_BETWEEN_BALANCING)
         has_sample = self._unbalanced_row_count >= max(required_count, MIN_SAMPLE_ROWS_PER_SHARD * len(shard_sets[0]))
@@ -130,7 +152,8 @@ class RoutingMaps:
         tick = decode_record(tick_entry.value, int) if tick_entry else 0
         # The newest map can spread slots over a shard that is not in this process's topology yet.
         shard_ids = tuple(sorted({*shard_sets[0], *history.newest_map.shard_ids}))
-        routing_map = RoutingMap(shard_ids, shard_sets[1], history.newest_map.spread_slots)
+        group_size = max(history.newest_map.max_group_size, self._find_needed_group_size(len(shard_ids)))
+        routing_map = RoutingMap(shard_ids, shard_sets[1], history.newest_map.spread_slots, group_size)
         if self._is_fixed:
             routing_map = RoutingMap(history.home_shard_ids if history.version_count else shard_ids)
         elif self._window_row_count >= MIN_SAMPLE_ROWS_PER_SHARD * len(routing_map.shard_ids):

@@ -509,7 +509,7 @@ class BatchWriter:
         is_keyed = batch.schema.placement != "arrival"
         shard_ids, excluded_shard_ids = self._shards.get_shard_sets()
         routing = Routing(
-            batch_id=secrets.token_bytes(BATCH_ID_BYTES),
+            batch_id=maps.create_batch_id(),
             chunk_row_count=batch.chunk_row_count,
             map_version=await maps.select_version((shard_ids, excluded_shard_ids if is_keyed else ())),
             shard_id=None if is_keyed else self._shards.select_local_shard(batch.size_bytes),

@@ -164,10 +164,11 @@ class HostedReplica:
         except Exception as error:
             self._handle_failure(error)
 
-    async def propose(self, payload: bytes | memoryview) -> bytes:
+    async def propose(self, payload: bytes | memoryview, is_awaited: bool = True) -> bytes:
         if self._is_stopped or self._node.failure.done():
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the replica of shard {self.shard_id} has stopped")
-        future = self._proposals[self.replica.propose(payload)] = asyncio.get_running_loop().create_future()
+        index = self.replica.propose(payload, is_awaited)
+        future = self._proposals[index] = asyncio.get_running_loop().create_future()
         return await future
 
     def handle_timer(self) -> None:

@@ -90,8 +90,8 @@ class ReplicaHost:
         self._get_replica(shard_id)
         return self.stores[shard_id]
 
-    async def propose(self, shard_id: int, payload: bytes | memoryview) -> bytes:
-        """Replicate `payload` and return the result of applying it.
+    async def propose(self, shard_id: int, payload: bytes | memoryview, is_awaited: bool = True) -> bytes:
+        """Replicate `payload` and return the result of applying it. With `is_awaited`, followers apply it at once too.
 
         After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
         """
@@ -101,7 +101,7 @@ class ReplicaHost:
         if (store := self.stores[shard_id]).closed_tick < hosted.state.record.recovered_tick:
             async with self._catch_up_locks[shard_id]:
                 await catch_up_source(self._node.context, hosted, store)
-        return await hosted.propose(payload)
+        return await hosted.propose(payload, is_awaited)
 
     def require_row_space(self, shard_id: int) -> None:
         hosted = self._get_replica(shard_id)

@@ -26,9 +26,10 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
 
     async def write_entry(request: WriteRequest) -> WriteResponse:
         # A malformed entry would stop every replica once it is committed.
-        if has_bulk_data(request.entry):
+        if has_rows := has_bulk_data(request.entry):
             host.require_row_space(request.shard_id)
-        return WriteResponse(await host.propose(request.shard_id, request.entry))
+        # A reader of a follower's rows waits for a later tick, which applies them too.
+        return WriteResponse(await host.propose(request.shard_id, request.entry, is_awaited=not has_rows))
 
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
         await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))

@@ -24,7 +24,7 @@ class Primary:
         self._next_handover_at_s = state.now_s
         state.become_trusted()
         state.append_entry(Entry(state.epoch, memoryview(b"")))
-        self._first_index = self._last_index_at_timer = state.log.last_index
+        self._first_index = self._awaited_index = self._last_index_at_timer = state.log.last_index
         self._own_lag = LagTracker(state)
         self.update_followers()
         self.handle_timer()
@@ -57,7 +57,8 @@ class Primary:
                 "full; add disk space, or remove rows with DROP TABLE, TRUNCATE or a shorter retention",
             )
 
-    def propose(self, payload: memoryview) -> int:
+    def propose(self, payload: memoryview, is_awaited: bool) -> int:
+        """Unless readers of the followers await the entry, they learn of its commit with a later one or a heartbeat."""
         state, log = self._state, self._state.log
         if not self.has_quorum:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {state.record.shard_id} has no write quorum")
@@ -67,6 +68,8 @@ class Primary:
                 ErrorCode.OVERLOADED, f"shard {state.record.shard_id} has a backlog of {backlog_bytes} log bytes"
             )
         state.append_entry(Entry(state.epoch, payload))
+        if is_awaited or len(payload) >= settings.MIN_ANNOUNCED_PAYLOAD_BYTES:
+            self._awaited_index = log.last_index
         self.send_entries()
         return log.last_index
 
@@ -127,9 +130,9 @@ class Primary:
         if self._voter_change is not None:
             index = min(index, find_quorum_value(self._voter_change.next_voters, durable_indices))
         if index > state.commit_index and self._can_commit(index):
-            state.commit_index = index
+            is_awaited, state.commit_index = state.commit_index < self._awaited_index, index
             for peer, progress in self._followers.items():
-                if progress.is_responsive:
+                if is_awaited and progress.is_responsive:
                     state.environment.send_message(peer, Commit(state.epoch, index))
 
     def _can_commit(self, index: int) -> bool:

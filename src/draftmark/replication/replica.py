@@ -36,7 +36,7 @@ class Replica:
     def follows_primary(self) -> bool:
         return isinstance(self.role, Follower) and self.role.primary_id is not None
 
-    def propose(self, payload: bytes | memoryview) -> int:
+    def propose(self, payload: bytes | memoryview, is_awaited: bool = True) -> int:
         """Append `payload` and return its log index. It is this proposal that commits there if the role lasts."""
         if not 0 < len(payload) <= settings.MAX_PAYLOAD_BYTES:
             raise DraftmarkError(
@@ -47,7 +47,7 @@ class Replica:
             raise DraftmarkError(
                 ErrorCode.NOT_PRIMARY, f"{self.state.node_id} is not the primary of shard {self.state.record.shard_id}"
             )
-        return self.primary.propose(memoryview(payload))
+        return self.primary.propose(memoryview(payload), is_awaited)
 
     def take_committed_entry(self) -> tuple[Position, memoryview] | None:
         """Return the next committed entry for the store, skipping the empty ones that start an epoch."""

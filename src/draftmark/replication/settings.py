@@ -25,4 +25,5 @@ MAX_BACKLOG_BYTES = 128 << 20  # Proposed, and not yet both applied and fsynced 
 MAX_UNAPPLIED_BYTES = 1 << 30  # A follower whose store is this far behind stops taking entries.
 MAX_RETAINED_ENTRY_COUNT = 100_000  # Checkpointed, and kept for a lagging replica.
 SMALL_PAYLOAD_BYTES = 4096  # Exempt from MAX_BACKLOG_BYTES, so that ticks close under overload.
+MIN_ANNOUNCED_PAYLOAD_BYTES = 1 << 20  # Followers learn of its commit at once, so that few bytes wait to be applied.
 ENTRY_OVERHEAD_BYTES = 4096  # Charged per entry, so that the byte limits bound the entry count too.
