@@ -222,6 +222,7 @@ class Client:
         """Store canonical rows in the table with `schema.table_id`, and yield the result of each request."""
         layout = layout or PartLayout(schema, get_current_layout(schema).is_wide)
         pending: set[Future[InsertResult]] = set()
+        parallelism = 1 if schema.primary_key else parallelism  # A later part replaces the rows of earlier ones.
         executor = ThreadPoolExecutor(parallelism, "insert")
         try:
             for index, rows in enumerate(cut_parts(schema, tables, layout.is_wide)):

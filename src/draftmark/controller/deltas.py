@@ -13,6 +13,7 @@ from draftmark.controller.view import Cut, Manifest, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, WRITE, CloseTickRequest, WriteRequest
+from draftmark.replaced_rows import list_stored_schemas
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.stage_timer import StageTimer
@@ -104,7 +105,7 @@ class DeltaCollector:
             for table_id, row_count in table_counts.items():
                 counts_by_table[table_id][shard_id] = row_count
         topology = self._context.topology
-        schemas = {schema.table_id: schema for schema in topology.tables.values()}
+        schemas = list_stored_schemas(topology.tables.values())
         limits = compute_table_limits(topology.settings.model_budget_bytes, schemas, manifest)
         return [
             _create_request(schema, version, RowRange(start, end, sum(counts.values())), tuple(counts), limits.get(key))

@@ -71,9 +71,12 @@ async def _generate_batches(result: QueryResult, max_bytes: int) -> AsyncIterato
 
 
 def _convert_rows(schema: TableSchema, rows: pa.Table, is_sorted: bool = False) -> pa.Table:
-    if is_sorted:
-        rows = rows.take(pc.sort_indices(rows, [(name, "ascending") for name in rows.column_names]))
-    return convert_table(schema.to_public(), rows, Notation())
+    public = schema.to_public()
+    # The sort is stable, so the last row of each primary key stays the last.
+    names = [name for name in rows.column_names if not public.primary_key or name in public.primary_key.columns]
+    if is_sorted and names:
+        rows = rows.take(pc.sort_indices(rows, [(name, "ascending") for name in names]))
+    return convert_table(public, rows, Notation())
 
 
 async def collect_insert(schema: TableSchema, result: QueryResult, sql: str, is_values: bool) -> PreparedInsert:

@@ -16,6 +16,7 @@ from draftmark.gateway.runs.planning import TableFiles
 from draftmark.gateway.runs.run_files import Run
 from draftmark.gateway.runs.table_runs import RunStore, TableRuns
 from draftmark.gateway.served_view import LoadedManifest, TableModels
+from draftmark.replaced_rows import list_stored_schemas
 from draftmark.schema import TableSchema
 from draftmark.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
@@ -87,7 +88,7 @@ class ModelCache:
 
     def start_table_loads(self, loaded: LoadedManifest) -> None:
         """Load the tables that `loaded` lacks. A file that has failed before is retried without being waited for."""
-        schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
+        schemas = list_stored_schemas(self._context.topology.tables.values())
         budgets = self._divide_budget(loaded.manifest)
         for table_id, budget_bytes in budgets.items():
             view = loaded.manifest.tables[table_id]

@@ -209,6 +209,8 @@ class ServedView:
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         view = self._get_table_view(schema)
         records, (training_state, training_problem) = view.models, assess_training(view)
+        if training_problem is None:
+            training_state, training_problem = assess_training(self._get_replaced_view(schema.table_id))
         table = self._loaded.tables.get(schema.table_id)
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
         model_bytes = sum(record.size_bytes for record in records)

@@ -16,7 +16,7 @@ from draftmark.sql.parsing import statements
 from draftmark.sql.parsing.table_definitions import append_column, apply_create_options
 from draftmark.sql.parsing.tokens import QUOTED_TYPES, STRING_TYPES, check_limit, check_schema_name, fold_identifier
 
-_TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
+_TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention", "version_column")
 _ALTERABLE_OPTIONS = ("group_columns", "retention")
 _TABLE_CONSTRAINTS = frozenset({"primary key", "foreign key", "unique", "check", "constraint", "like"})
 _MAX_SETTING_LENGTH = 1000
@@ -139,8 +139,8 @@ def _read_generation_expression(reader: TokenReader) -> str:
     return format_expression(tokens)
 
 
-def _read_column(reader: TokenReader) -> tuple[Column, bool]:
-    """Return a column definition, and whether it is declared NOT NULL."""
+def _read_column(reader: TokenReader) -> tuple[Column, bool, bool]:
+    """Return a column definition, and whether it is declared NOT NULL, and PRIMARY KEY."""
     if reader.peek_word() in _TABLE_CONSTRAINTS:
         raise build_unsupported_error(f"{reader.peek_word().upper()} in a table definition")
     name = reader.read_name("a column name")
@@ -149,10 +149,28 @@ def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     column = _read_column_type(reader, name)
     if reader.accept_words("generated", "always", "as", "("):
         column = replace(column, expression=_read_generation_expression(reader))
+    is_key = reader.accept_words("primary key")
     is_not_null = not reader.accept_words("null") and reader.accept_words("not", "null")
+    is_key = is_key or reader.accept_words("primary key")
     if reader.peek_word() not in ("", ",", ")"):
         raise build_unsupported_error(f'{reader.peek_word().upper()} in the definition of column "{name}"')
-    return column, is_not_null
+    return column, is_not_null, is_key
+
+
+def _read_key_constraint(reader: TokenReader) -> list[str] | None:
+    """Return the columns of [CONSTRAINT name] PRIMARY KEY (...), or None if it does not follow."""
+    if is_named := reader.accept_words("constraint"):
+        reader.read_name("a constraint name")
+    if not reader.accept_words("primary key"):
+        if is_named:
+            raise build_unsupported_error("CONSTRAINT in a table definition", "only PRIMARY KEY is supported")
+        return None
+    reader.expect_word("(")
+    names = [reader.read_name("a column name")]
+    while reader.accept_words(","):
+        names.append(reader.read_name("a column name"))
+    reader.expect_word(")")
+    return names
 
 
 def read_options(reader: TokenReader, has_values: bool = True) -> dict[str, str]:
@@ -172,10 +190,12 @@ def read_options(reader: TokenReader, has_values: bool = True) -> dict[str, str]
     return options
 
 
-def _check_nullability(not_null_names: list[str], time_column: str | None) -> None:
+def _check_nullability(not_null_names: list[str], required_names: tuple[str, ...]) -> None:
     for name in not_null_names:
-        if name != time_column:
-            raise build_unsupported_error(f'NOT NULL on column "{name}"', "only the time_column refuses NULL")
+        if name not in required_names:
+            raise build_unsupported_error(
+                f'NOT NULL on column "{name}"', "only the time_column and a primary key refuse NULL"
+            )
 
 
 def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
@@ -184,14 +204,20 @@ def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
     if not reader.accept_words("("):
         reader.expect_end("CREATE TABLE")
         raise reader.build_syntax_error("a column list")
-    not_null_names = []
-    while not schema.columns or reader.accept_words(","):
-        column, is_not_null = _read_column(reader)
+    not_null_names, keys = [], list[list[str]]()
+    while not (schema.columns or keys) or reader.accept_words(","):
+        if key_names := _read_key_constraint(reader):
+            keys.append(key_names)
+            continue
+        column, is_not_null, is_key = _read_column(reader)
         schema = append_column(schema, column)
+        keys += [[column.name]] if is_key else []
         not_null_names += [column.name] if is_not_null else []
     reader.expect_word(")")
-    schema = apply_create_options(schema, read_options(reader) if reader.accept_words("with") else {})
-    _check_nullability(not_null_names, schema.time_column)
+    if len(keys) > 1:
+        raise build_invalid_error(f'multiple primary keys for table "{schema.name}" are not allowed')
+    schema = apply_create_options(schema, read_options(reader) if reader.accept_words("with") else {}, *keys)
+    _check_nullability(not_null_names, schema.required_columns)
     return statements.CreateTable(schema, if_not_exists)
 
 
@@ -200,8 +226,10 @@ def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
     if reader.accept_words("add"):
         reader.accept_words("column")
         if_not_exists = reader.accept_words("if", "not", "exists")
-        column, is_not_null = _read_column(reader)
-        _check_nullability([column.name] if is_not_null else [], None)
+        column, is_not_null, is_key = _read_column(reader)
+        if is_key:
+            raise build_unsupported_error("adding a PRIMARY KEY", "declare it in CREATE TABLE")
+        _check_nullability([column.name] if is_not_null else [], ())
         return statements.AddColumn(table_name, column, if_not_exists)
     if reader.accept_words("drop"):
         reader.accept_words("column")

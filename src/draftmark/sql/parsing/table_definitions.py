@@ -1,12 +1,13 @@
 """The effects of CREATE TABLE and ALTER TABLE on a table definition."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, TableSchema
+from draftmark.replaced_rows import HIDDEN_COLUMNS
+from draftmark.schema import HIDDEN_NAME_PREFIX, Column, PrimaryKey, TableSchema
 from draftmark.sql.binding.literals import parse_duration
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.generated_columns import bind_generated_columns, rename_input
@@ -35,28 +36,66 @@ def append_column(schema: TableSchema, column: Column) -> TableSchema:
     return replace(schema, columns=(*schema.columns, column))
 
 
-def apply_create_options(schema: TableSchema, options: Mapping[str, str]) -> TableSchema:
+def apply_create_options(schema: TableSchema, options: Mapping[str, str], key_names: Sequence[str] = ()) -> TableSchema:
     time_column = None
     if "time_column" in options:
         time_column = _resolve_option_column(schema, "time_column", options["time_column"], (StorageType.TIMESTAMP,))
     group_columns = _parse_group_columns(schema, options.get("group_columns"))
+    retention_us = _parse_retention(options.get("retention"))
+    schema = replace(schema, time_column=time_column, group_columns=group_columns, retention_us=retention_us)
+    generated = bind_generated_columns(schema)
+    if time_column in generated:
+        raise build_invalid_error("the time_column cannot be a generated column")
+    if key_names:
+        return _add_primary_key(schema, key_names, options)
+    if "version_column" in options:
+        raise build_invalid_error("version_column needs a PRIMARY KEY")
     placement = options.get("placement", "key" if group_columns else "arrival").lower()
     if placement not in ("key", "arrival"):
         raise build_invalid_error(f"placement must be 'key' or 'arrival', not '{placement}'")
     if placement == "key" and not group_columns:
         raise build_invalid_error("placement = 'key' needs group_columns")
-    generated = bind_generated_columns(schema)
-    if time_column in generated:
-        raise build_invalid_error("the time_column cannot be a generated column")
     if group_columns and group_columns[0] in generated:
         if placement == "key":
             hint = "list another column first in group_columns, or set placement = 'arrival'"
             raise build_invalid_error(f"the placement key cannot be a generated column; {hint}")
         schema = replace(schema, fixed_placement_column="")
-    retention_us = _parse_retention(options.get("retention"))
-    return replace(
-        schema, time_column=time_column, group_columns=group_columns, placement=placement, retention_us=retention_us
+    return replace(schema, placement=placement)
+
+
+def _add_primary_key(schema: TableSchema, key_names: Sequence[str], options: Mapping[str, str]) -> TableSchema:
+    if "placement" in options:
+        raise build_invalid_error("a table with a PRIMARY KEY has no placement option, since the key places its rows")
+    if len(set(key_names)) < len(key_names):
+        raise build_invalid_error("the PRIMARY KEY lists a column more than once")
+    version_column = None
+    if "version_column" in options:
+        version_types = (StorageType.BIGINT, StorageType.TIMESTAMP)
+        version_column = _resolve_option_column(schema, "version_column", options["version_column"], version_types)
+    key = PrimaryKey(tuple(key_names), version_column)
+    for column in (_get_public_column(schema, name) for name in key.list_columns()):
+        if column.expression or column.storage_type is StorageType.DOUBLE:
+            kind = "generated" if column.expression else column.type_name
+            raise build_invalid_error(
+                f'the PRIMARY KEY and version_column cannot have the {kind} column "{column.name}"'
+            )
+    if schema.time_column not in (None, *key_names):
+        raise build_invalid_error(f'the PRIMARY KEY must include the time_column "{schema.time_column}"')
+    if version_column in key_names:
+        raise build_invalid_error(f'the version_column "{version_column}" cannot be in the PRIMARY KEY')
+    for column in schema.columns:
+        _check_keyed_column_name(column.name)
+    check_limit(
+        f'the column count of table "{schema.name}"', len(schema.columns), MAX_COLUMN_COUNT - len(HIDDEN_COLUMNS)
     )
+    columns = (*schema.columns, *HIDDEN_COLUMNS)
+    return replace(schema, columns=columns, placement="primary_key", fixed_placement_column="", primary_key=key)
+
+
+def _check_keyed_column_name(name: str) -> None:
+    if name.startswith(HIDDEN_NAME_PREFIX):
+        message = f'column "{name}" starts with "{HIDDEN_NAME_PREFIX}", which is reserved in a table with a PRIMARY KEY'
+        raise build_invalid_error(message)
 
 
 def alter_table(schema: TableSchema, statement: AlterTable) -> TableSchema:
@@ -99,6 +138,8 @@ def _get_public_column(schema: TableSchema, public_name: str) -> Column:
 
 
 def _check_unused_name(schema: TableSchema, public_name: str) -> None:
+    if schema.primary_key:
+        _check_keyed_column_name(public_name)
     if _has_column(schema, public_name):
         message = f'column "{public_name}" already exists in table "{schema.name}"'
         raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
@@ -123,6 +164,7 @@ def _drop_column(schema: TableSchema, column: Column) -> TableSchema:
     for role, is_required in (
         ("time_column", column.name == schema.time_column),
         ("placement key", schema.placement == "key" and column.name == schema.placement_column),
+        ("primary key or version_column", schema.primary_key and column.name in schema.primary_key.list_columns()),
         ("only column", len(schema.to_public().columns) == 1),
     ):
         if is_required:

@@ -78,7 +78,7 @@ def describe_relations(
                 "number": number,
                 "type": get_column_oid(column),
                 "modifier": (column.precision << 16 | column.scale) + 4 if column.precision else -1,
-                "not_null": column.name == table.time_column,
+                "not_null": column.name in table.required_columns,
                 "expression": column.expression and f"({column.expression})",
             }
             for number, column in enumerate(table.columns, 1)

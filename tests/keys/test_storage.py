@@ -1,0 +1,120 @@
+"""Replacements in segments, and what a deletion leaves on disk."""
+
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.decoding.columns import convert_table
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.node.replacements import ReplacementResolver
+from draftmark.replaced_rows import derive_replaced_schema, omit_replaced_rows
+from draftmark.sql.aggregation import RangeCondition
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.storage import column_filters
+from draftmark.storage.checkpoints import remove_damaged_files
+from draftmark.storage.commands import AddTombstone, AppendRows, CloseTick, DropRows, Piece, PurgeRows, encode_entry
+from draftmark.storage.row_blocks import encode_blocks
+from draftmark.storage.shard_store import ShardStore
+
+
+class Shard:
+    def __init__(self, directory, key_type):
+        self.directory, self.store = directory, ShardStore(directory, 0, 0)
+        self.schema = replace(parse_statement(f"CREATE TABLE t (k {key_type} PRIMARY KEY, n INT)").schema, table_id="t")
+
+    async def propose(self, shard_id, entry):
+        return self.store.apply(self.store.applied_index + 1, entry)
+
+    async def apply_commands(self, *commands):
+        await self.propose(0, encode_entry(list(commands)))
+
+    async def append_rows(self, keys, value):
+        rows = convert_table(self.schema.to_public(), pa.table({"k": keys, "n": [value] * len(keys)}), Notation())
+        rows, order = self.schema.convert_public_rows(rows), np.arange(len(keys), dtype=np.uint32)
+        (columns,) = encode_blocks(rows, order, np.array([0, len(keys)]))
+        piece = Piece(str(self.store.applied_index).encode(), self.store.closed_tick, len(keys))
+        await self.apply_commands(AppendRows(self.schema, [piece], columns))
+
+    async def close_tick(self):
+        await self.apply_commands(CloseTick(tick := self.store.closed_tick + 10))
+        host = SimpleNamespace(get_store=lambda _: self.store, propose=self.propose)
+        await ReplacementResolver(host).resolve_ticks(0, tick)
+        return tick
+
+    async def restart_store(self):
+        await self.store.checkpoint()
+        self.store = ShardStore(self.directory, 0, 0)
+
+    def read_values(self, tick, schema=None):
+        chunks = self.store.read_rows(omit_replaced_rows(schema or self.schema, tick), 0, tick, ["k", "n"])
+        return sorted((int(row["k"]), row["n"]) for rows in chunks for row in rows.to_pylist())
+
+
+@pytest.mark.parametrize("key_type", ["BIGINT", "TEXT"])
+def test_lookups_in_merged_segments(tmp_path, monkeypatch, key_type):
+    monkeypatch.setattr(column_filters, "_PAGE_SIZE", 1024)
+    shard, random, expected, snapshots = Shard(tmp_path, key_type), np.random.default_rng(3), {}, {}
+
+    async def run_history():
+        for step in range(12):
+            keys = random.integers(0, 3000 * (step + 1), 5000)
+            await shard.append_rows(keys.astype(str) if key_type == "TEXT" else keys, step)
+            expected.update(dict.fromkeys(keys.tolist(), step))
+            if step % 3 == 0:
+                await shard.restart_store()  # With an unresolved tick.
+            snapshots[await shard.close_tick()] = sorted(expected.items())
+            if step % 2:
+                await shard.restart_store()
+
+    asyncio.run(run_history())
+    assert all(shard.read_values(tick) == rows for tick, rows in snapshots.items())
+
+
+def test_unresolved_tick_is_not_read(tmp_path):
+    async def run_history():
+        await (shard := Shard(tmp_path, "BIGINT")).append_rows([1, 1], 0)
+        await shard.apply_commands(CloseTick(10))
+        with pytest.raises(DraftmarkError, match="has not resolved"):
+            shard.read_values(10)
+        with pytest.raises(DraftmarkError):
+            await shard.store.wait_closed(10, 0)
+
+    asyncio.run(run_history())
+
+
+def test_deletion_and_drop_purge_the_copies(tmp_path):
+    async def run_history():
+        shard = Shard(tmp_path, "BIGINT")
+        for value in range(2):
+            await shard.append_rows([1, 2], value)
+            tick = await shard.close_tick()
+        schema = replace(shard.schema, deletion_count=1)
+        await shard.apply_commands(AddTombstone(schema, 0, tick, RangeCondition("k", ((1, 2),))), PurgeRows("t", 1))
+        await shard.restart_store()
+        assert shard.read_values(tick, schema) == [(2, 1)]
+        assert shard.read_values(tick, derive_replaced_schema(schema)) == [(2, 0)]
+        await shard.apply_commands(DropRows("t", None))
+        await shard.restart_store()
+        assert not list(tmp_path.glob("*.segment"))
+
+    asyncio.run(run_history())
+
+
+def test_lost_copies_refuse_reads(tmp_path):
+    async def run_history():
+        shard = Shard(tmp_path / "store", "BIGINT")
+        await shard.append_rows([1, 1], 0)
+        tick = await shard.close_tick()
+        await shard.store.checkpoint()
+        shard.store._checkpoint.segments["t-replaced"][0].file.path.write_bytes(b"damaged")
+        remove_damaged_files(shard.directory, 0, tmp_path / "quarantine")
+        shard.store = ShardStore(shard.directory, 0, 0)
+        with pytest.raises(DraftmarkError, match="restore the table"):
+            shard.read_values(tick)
+
+    asyncio.run(run_history())
