@@ -95,6 +95,10 @@ class _Count(NamedTuple):
     limits: np.ndarray  # float64 [(low, high), group]
     replaced: np.ndarray  # Like `values`.
 
+    def find_positive_groups(self) -> np.ndarray:
+        """SQL reads this as a proof. Without a hard limit, 0 must be twice as far from the estimate as the bound."""
+        return (self.limits[0] > 0) | (2 * self.values[1] > self.values[0])
+
 
 def _subtract_counts(stored: _Side, replaced: _Side, measure: Measure) -> _Count:
     limits = (stored.get_count_limits(measure) - replaced.get_count_limits(measure)[::-1]).clip(0)
@@ -170,14 +174,15 @@ def _subtract_extremes(stored: _Side, replaced: _Side, measure: Measure) -> Inte
 def _subtract_measure(stored: _Side, replaced: _Side, measure: Measure, count: _Count) -> Interval:
     if measure.function == "count":
         estimates, lows, highs = count.values
-        return Interval(*map(pa.array, (estimates, lows * (not measure.tests_existence or count.limits[0] > 0), highs)))
+        is_positive = count.limits[0] > 0 if measure.tests_existence else count.find_positive_groups()
+        return Interval(*map(pa.array, (estimates, lows * is_positive, highs)))
     if measure.function in _OPPOSITE_FUNCTIONS:
         arrays = list(_list_arrays(_subtract_extremes(stored, replaced, measure)))
     else:
         subtract = _subtract_sums if measure.function == "sum" else _subtract_averages
         arrays = [pa.array(each, from_pandas=True) for each in subtract(stored, replaced, measure, count)]
     has_bounds = count.limits[1] > 0
-    may_be_null = has_bounds & (count.values[1] == 0)
+    may_be_null = has_bounds & ~count.find_positive_groups()
     # As in the models, a value that may be absent must not look exact.
     is_doubtful = may_be_null & pc.equal(arrays[1], arrays[2]).fill_null(False).to_numpy(zero_copy_only=False)
     has_estimate = has_bounds & ~(is_doubtful & (count.values[0] == 0))
@@ -197,7 +202,7 @@ def _subtract_groups(
     ]
     limits = {each: counts[_derive_count(each)].limits for each in aggregation.measures if each.function == "count"}
     rows = counts[_ROWS]
-    may_be_empty = rows.values[1] == 0 if aggregation.group_keys else None
+    may_be_empty = ~rows.find_positive_groups() if aggregation.group_keys else None
     for index, measure in enumerate(aggregation.measures):
         if may_be_empty is not None and measure.function == "count":
             intervals[index] = dataclasses.replace(
