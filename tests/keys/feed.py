@@ -1,6 +1,7 @@
 """A seeded feed with duplicates and corrections, and a reference that keeps the latest version of each key."""
 
 import contextlib
+import math
 import uuid
 from collections import namedtuple
 
@@ -101,7 +102,9 @@ class Feed:
                 assert row[-1].estimate is True  # may_be_empty
                 continue
             pairs = zip(row[key_count:], truth, strict=False)
-            cells += [(cell.low, value, cell.high) for cell, value in pairs if value is not None]
+            for cell, value in (pair for pair in pairs if pair[1] is not None):
+                assert cell != (None, None, None)
+                cells.append((-math.inf, value, math.inf) if cell.low is None else (cell.low, value, cell.high))
         assert not expected
         return cells
 

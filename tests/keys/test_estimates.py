@@ -36,7 +36,7 @@ def test_intervals_cover_large_corrections_on_few_lanes(tmp_path):
         assert all(low == value == high for low, value, high in counts)
         queries = [f"SELECT lane, {MEASURES} FROM events WHERE {each} GROUP BY lane" for each in FILTERS]
         cells = [cell for sql in queries for cell in await feed.compare_answer(sql, "model")]
-        assert sum(low < high for low, _, high in cells) > 500
+        assert sum(-np.inf < low < high for low, _, high in cells) > 500
         assert len(list_misses(cells)) <= 0.05 * len(cells)
         with pytest.raises(DraftmarkError, match="until OPTIMIZE TABLE") as refusal:
             await feed.run_sql("SELECT STDDEV(cost) FROM events", "model")
