@@ -38,6 +38,10 @@ class FairQueue:
         self._held_counts: Counter[_Share] = Counter()
         self._waiters: dict[_Share, deque[asyncio.Future[bool]]] = {}  # A displaced waiter's result is False.
 
+    def set_slot_count(self, slot_count: int) -> None:
+        self._slot_count = slot_count
+        self._grant_slots()
+
     @asynccontextmanager
     async def hold_slot(self, deadline: float, is_cheap: bool = False) -> AsyncIterator[None]:
         release_slot = await self.acquire_slot(deadline, is_cheap)

@@ -163,6 +163,24 @@ def test_queries_that_overlap_in_other_processes_are_contention(monkeypatch):
     assert admission.is_contended()
 
 
+def test_exact_queries_are_not_contention_and_yield_to_another_users_estimates(monkeypatch):
+    times_s = [100.0]
+    monkeypatch.setattr(time, "monotonic", lambda: times_s[-1])
+    admission = QueryAdmission(SharedRead())
+    for _ in range(8):
+        admission.admit_query("scanner", is_exact=True)
+    assert not admission.serves_other_estimates("scanner")
+    for _ in range(8):
+        admission.admit_query("analyst").release()
+    assert not admission.is_contended()
+    assert admission.serves_other_estimates("scanner") and not admission.serves_other_estimates("analyst")
+    times_s.append(105.0)
+    assert not admission.serves_other_estimates("scanner")
+    for _ in range(8):
+        admission.admit_query("analyst")
+    assert admission.is_contended() and admission.serves_other_estimates("analyst")
+
+
 def test_result_cache_evicts_by_size_watermark_and_age(monkeypatch):
     monkeypatch.setattr(result_cache, "MAX_SIZE_BYTES", 100_000)
     monkeypatch.setattr(result_cache, "MAX_CLOCK_AGE_S", 1000)

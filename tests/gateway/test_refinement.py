@@ -30,6 +30,33 @@ def test_drill_down_into_a_rare_lane_becomes_exact(session, shipments_table):
     assert 0 < answer["rows_scanned"] < 300_000
 
 
+@pytest.mark.parametrize("has_other_estimates", [False, True])
+def test_exact_queries_leave_threads_idle_beside_estimates(
+    open_gateway, shipments_table, monkeypatch, has_other_estimates
+):
+    call_replicas, active_ids, active_counts = ShardScanner._call_replicas, set(), []
+
+    async def count_calls(scanner, scan, request, *arguments):
+        active_ids.add(request.scan_id)
+        active_counts.append(len(active_ids))
+        response = await call_replicas(scanner, scan, request, *arguments)
+        active_ids.remove(request.scan_id)
+        return response
+
+    async def run():
+        async with open_gateway() as gateway:
+            request = QueryRequest(f"SELECT COUNT(*) FROM {shipments_table} WHERE {FILTER}", mode="exact")
+            expected = await gateway.execute_statement(request, ADMIN)
+            monkeypatch.setattr(ShardScanner, "_call_replicas", count_calls)
+            result = await gateway.execute_statement(replace(request, as_of=expected.watermark), ADMIN)
+            assert result.table == expected.table
+
+    monkeypatch.setattr(QueryAdmission, "serves_other_estimates", lambda *arguments: has_other_estimates)
+    monkeypatch.setattr(StatisticsCache, "_count_threads", lambda *arguments: 2)
+    asyncio.run(run())
+    assert len(active_counts) > 1 and max(active_counts) == (1 if has_other_estimates else len(active_counts))
+
+
 def test_answer_within_max_error_reads_no_rows(session, shipments_table):
     answer = session.run_query(f"SELECT COUNT(*) FROM {shipments_table} WHERE {FILTER}", max_error=0.5)
     assert answer["max_error_met"] and answer["rows_scanned"] == 0

@@ -105,6 +105,17 @@ def test_one_read_serves_the_queries_of_all_processes(monkeypatch):
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("estimate_count", [0, 1, 2])
+def test_only_estimates_that_share_a_read_signal_contention(estimate_count):
+    async def run():
+        shared_read = SharedRead()
+        reader = FloorReader(MemoryCoordinator(), lambda entry: None, shared_read)
+        await asyncio.gather(*(reader.read_floor(is_estimate=index < estimate_count) for index in range(4)))
+        assert bool(shared_read.shared_at_s) == (estimate_count > 1)
+
+    asyncio.run(run())
+
+
 def test_read_that_shows_stopped_clocks_is_not_shared(monkeypatch):
     async def run():
         coordinator, shared_read = MemoryCoordinator(), SharedRead()

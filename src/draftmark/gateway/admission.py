@@ -32,7 +32,8 @@ _DRAINED_SHARE = 0.25  # Of the capacity under overload.
 _RECURRENCE_WINDOW_S, _RECURRENCE_SHARE = 10.0, 1.5
 _RECOVERY_FACTOR = 1.5  # Per sample interval.
 _MAX_WAIT_PER_COST = 8  # An expensive query may wait for this many like it.
-# The gateway is contended if this many queries found another one pending within the window.
+# The gateway is contended if this many estimates found another one pending within the window. Exact queries do not
+# count, or one user's would stop the refinement of everyone's answers.
 _CONTENTION_OVERLAP_COUNT = 4
 _CONTENTION_WINDOW_S = 3.0
 # A query also counts if it arrives this soon after two queries on the host shared a read, in whichever processes.
@@ -190,7 +191,9 @@ class QueryAdmission:
         self.utilization = 0.0  # The event loop's CPU time per second, as a moving average.
         self._process_core_count = 0.0  # The same for all threads, over a longer time.
         self._view_read = view_read
-        self._entries: dict[BacklogEntry, None] = {}
+        self._entries: dict[BacklogEntry, bool] = {}  # Whether the query's mode is exact.
+        self._exact_count = 0
+        self._last_estimate = "", -math.inf  # Its user and arrival time.
         self._user_counts: dict[str, int] = {}
         self._capacity: float = MIN_PENDING_QUERY_COUNT
         self._overload_capacity = math.inf
@@ -204,14 +207,16 @@ class QueryAdmission:
         self._has_sample_refusal = False
         self._excess_sample_count = 0
 
-    def admit_query(self, user_name: str = "", timeout_s: float = 0.0) -> BacklogEntry:
+    def admit_query(self, user_name: str = "", timeout_s: float = 0.0, is_exact: bool = False) -> BacklogEntry:
         """Return the query's entry in the backlog, to be released early if it starts to wait for something else."""
         now, pending_count = time.monotonic(), len(self._entries)
         self._sample_min_pending_count = min(self._sample_min_pending_count, pending_count)
         if now - self._sample_time >= _SAMPLE_INTERVAL_S:
             self._sample_load(now)
-        if pending_count or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
-            self._overlap_times.append(now)
+        if not is_exact:
+            self._last_estimate = user_name, now
+            if pending_count > self._exact_count or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
+                self._overlap_times.append(now)
         user_count, capacity = self._user_counts.get(user_name, 0), min(self._capacity, self._overload_capacity)
         # Under overload, the user with the most entries cannot exclude the others.
         if pending_count >= capacity and (
@@ -222,12 +227,13 @@ class QueryAdmission:
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
         self._user_counts[user_name] = user_count + 1
         self._sample_query_count += 1
-        self._entries[entry := BacklogEntry(self, user_name, timeout_s)] = None
+        self._entries[entry := BacklogEntry(self, user_name, timeout_s)] = is_exact
+        self._exact_count += is_exact
         return entry
 
     def remove_entry(self, entry: BacklogEntry) -> None:
         if entry in self._entries:
-            del self._entries[entry]
+            self._exact_count -= self._entries.pop(entry)
             if user_count := self._user_counts.pop(entry.user_name) - 1:
                 self._user_counts[entry.user_name] = user_count
 
@@ -240,9 +246,15 @@ class QueryAdmission:
         return self._overload_capacity < math.inf
 
     def is_contended(self) -> bool:
-        """Return whether queries overlap often. A single client that sends them one by one causes no contention."""
+        """Return whether estimates overlap often. A single client that sends them one by one causes no contention."""
         times = self._overlap_times
         return len(times) == times.maxlen and time.monotonic() - times[0] < _CONTENTION_WINDOW_S
+
+    def serves_other_estimates(self, user_name: str) -> bool:
+        """Return whether the exact queries of `user_name` compete with overlapping estimates, or another user's."""
+        last_user_name, arrival_time = self._last_estimate
+        is_recent = time.monotonic() - arrival_time < _CONTENTION_WINDOW_S
+        return (is_recent and last_user_name != user_name) or self.is_contended()
 
     def is_busy(self) -> bool:
         """Return whether concurrent queries leave so little CPU that they must not become more expensive."""

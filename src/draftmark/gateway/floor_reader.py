@@ -29,7 +29,8 @@ _MAX_PENDING_READ_COUNT = 256
 _NO_MAJORITY_MESSAGE = "a majority of the coordinator does not answer"
 
 
-_Waiter = tuple[float, float, asyncio.Future[int]]  # The arrival time and the deadline, in seconds, and the floor.
+# The arrival time and the deadline, in seconds, the floor, and whether the query is an estimate.
+_Waiter = tuple[float, float, asyncio.Future[int], bool]
 
 
 class FloorReader:
@@ -57,13 +58,13 @@ class FloorReader:
             handle.cancel()
         await cancel_tasks(self._pending_reads)
 
-    async def read_floor(self, timeout_s: float = math.inf) -> int:
+    async def read_floor(self, timeout_s: float = math.inf, is_estimate: bool = True) -> int:
         """Return a tick that is at least every watermark that any gateway served before this call.
 
-        Raise TimeoutError after `timeout_s`.
+        Raise TimeoutError after `timeout_s`. Only estimates set `shared_at_s`, which admission takes for contention.
         """
         loop, now_s = asyncio.get_running_loop(), time.monotonic()
-        self._waiters.append((now_s, now_s + timeout_s, floor := loop.create_future()))
+        self._waiters.append((now_s, now_s + timeout_s, floor := loop.create_future(), is_estimate))
         if now_s + timeout_s < self._expiry_time_s:
             self._schedule_expiry(now_s + timeout_s)
         if self._next_poll is None:
@@ -80,7 +81,7 @@ class FloorReader:
         now_s, self._expiry_time_s = time.monotonic(), math.inf
         waiters = list(chain(self._waiters, *self._pending_reads.values()))
         _resolve_waiters((waiter for waiter in waiters if waiter[1] <= now_s), TimeoutError())
-        if (time_s := min((each for _, each, floor in waiters if not floor.done()), default=math.inf)) < math.inf:
+        if (time_s := min((each for _, each, floor, _ in waiters if not floor.done()), default=math.inf)) < math.inf:
             self._schedule_expiry(time_s)
 
     async def confirm_view(self, tick: int, revision: int) -> None:
@@ -94,8 +95,9 @@ class FloorReader:
         sent_at_s, floor_tick = shared.get_result()
         # A floor that this process has not confirmed takes a read of its own, which also yields the view's record.
         while waiters and waiters[0][0] < sent_at_s and floor_tick <= self.tracker.confirmed_tick:
+            if waiters[0][3]:
+                shared.shared_at_s = now_s
             _resolve_waiters([waiters.popleft()], floor_tick)
-            shared.shared_at_s = now_s
         if not waiters:
             return
         arrival_time_s, claimed_at_s = waiters[0][0], shared.claimed_at_s
@@ -114,7 +116,7 @@ class FloorReader:
             _resolve_waiters(waiters, DraftmarkError(ErrorCode.UNAVAILABLE, _NO_MAJORITY_MESSAGE))
             return
         self._shared_read.claimed_at_s = now_s
-        if len(waiters) > 1:
+        if len(waiters) > 1 and sum(is_estimate for *_, is_estimate in waiters) > 1:
             self._shared_read.shared_at_s = now_s
         task = asyncio.get_running_loop().create_task(self._read_for_waiters(waiters))
         self._pending_reads[task] = waiters
@@ -147,7 +149,7 @@ def _decode_tick(encoded_view: bytes) -> int:
 
 
 def _resolve_waiters(waiters: Iterable[_Waiter], outcome: int | Exception) -> None:
-    for _, _, floor in waiters:
+    for _, _, floor, _ in waiters:
         if floor.done():
             continue
         if isinstance(outcome, Exception):

@@ -52,6 +52,8 @@ _RETRY_DELAY_S = 0.1
 _MAX_UNANNOUNCED_BYTES = 32 << 20  # Shards share this; further payloads are charged first and then fetched.
 # Fetched ahead of the merge. More could delay the fetches of concurrent queries until they are hedged.
 _MAX_PREFETCH_BYTES = 8 << 20
+# Beside estimates, exact queries leave cores idle. A low priority is not enough; see journal/scan-isolation.md.
+_CONTENDED_THREAD_SHARE = 0.5
 _MAX_CHEAP_ROW_COUNT = 100_000
 _MAX_CHEAP_PREVIEW_ROW_COUNT = 1000
 _PREVIEW_FAN_OUT = 8
@@ -166,14 +168,23 @@ class _FetchQueue:
 
 
 class ShardScanner:
-    def __init__(self, context: ProcessContext, shard_client: ShardClient) -> None:
+    def __init__(
+        self, context: ProcessContext, shard_client: ShardClient, serves_other_estimates: Callable[[str], bool]
+    ) -> None:
         self._context = context
         self._shard_client = shard_client
+        self._serves_other_estimates = serves_other_estimates
         self._scan_queue = FairQueue(8, 256, "exact queries")
+        # Its length is bounded by the queries in `_scan_queue` and their concurrent shards.
+        self._piece_queue = FairQueue(1, sys.maxsize, "the pieces of exact queries")
         self._merge_executor = FairExecutor(2, 256, "merges of scans")
 
     def close(self) -> None:
         self._merge_executor.close()
+
+    def set_thread_count(self, thread_count: int) -> None:
+        """`thread_count` threads of the cluster can scan at once."""
+        self._piece_queue.set_slot_count(max(int(_CONTENDED_THREAD_SHARE * thread_count), 1))
 
     async def aggregate_rows(
         self,
@@ -315,7 +326,10 @@ class ShardScanner:
                 max_payload_bytes=max_payload_bytes,
             )
             hedge_after_s = job.hedge_after_s or min(max_hedge_after_s, duration_s + _MAX_HEDGE_DELAY_S)
-            response = await self._call_replicas(scan, request, hedge_after_s, node_id)
+            is_paced = job.is_background and request.aggregation and not scan.is_cheap
+            is_paced = is_paced and self._serves_other_estimates(request.user_name)
+            async with self._piece_queue.hold_slot(job.deadline) if is_paced else nullcontext():
+                response = await self._call_replicas(scan, request, hedge_after_s, node_id)
             pieces.append((request, response))
             job.row_count += response.row_count
             job.duration_s += response.duration_s

@@ -131,7 +131,7 @@ class GatewayService:
         self._query_log = QueryLog(context)
         self._streams = StreamPositions(context)
         self.metrics.registry.register(self._streams)
-        scanner = ShardScanner(context, self._shard_client)
+        scanner = ShardScanner(context, self._shard_client, self._admission.serves_other_estimates)
         planner = ScanPlanner(scanner, self._writer, StatisticsCache(context, self._shard_client))
         refiner = Refiner(planner, self._admission, self.metrics)
         process_index = context.gateway_config.process_index
@@ -235,7 +235,8 @@ class GatewayService:
         """Every query takes this path, where a context manager for each step would cost 20 more calls."""
         backlog_entry = reservation = None
         try:
-            backlog_entry = self._admission.admit_query(user.name, (request.timeout_ms or 0) / 1000)
+            timeout_s = (request.timeout_ms or 0) / 1000
+            backlog_entry = self._admission.admit_query(user.name, timeout_s, request.mode == "exact")
             reservation = self._statement_limit.reserve(1, user.name)
             if self._admission.is_full():
                 self._load.publish_load()

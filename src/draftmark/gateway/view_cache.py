@@ -108,7 +108,7 @@ class ViewCache:
         started_at_s = time.monotonic()
         floor_timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
         try:
-            floor_tick = await self._floor.read_floor(floor_timeout_s)
+            floor_tick = await self._floor.read_floor(floor_timeout_s, is_estimate=bool(table_id))
             while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
                 async with asyncio.timeout(started_at_s + floor_timeout_s - time.monotonic()):
                     await self._view_changed.wait()
