@@ -2,6 +2,7 @@ import asyncio
 import time
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -48,7 +49,7 @@ def test_exact_queries_leave_threads_idle_beside_estimates(
             request = QueryRequest(f"SELECT COUNT(*) FROM {shipments_table} WHERE {FILTER}", mode="exact")
             expected = await gateway.execute_statement(request, ADMIN)
             monkeypatch.setattr(ShardScanner, "_call_replicas", count_calls)
-            result = await gateway.execute_statement(replace(request, as_of=expected.watermark), ADMIN)
+            result = await gateway.execute_statement(msgspec.structs.replace(request, as_of=expected.watermark), ADMIN)
             assert result.table == expected.table
 
     monkeypatch.setattr(QueryAdmission, "serves_other_estimates", lambda *arguments: has_other_estimates)
