@@ -10,7 +10,7 @@ import pytest
 from benchmarks.scans_at_scale import SHARD_COUNT, SimulatedTable, is_refined
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings
-from draftmark.gateway import audit_budget, auditor
+from draftmark.gateway import audit_budget, auditor, shared_read
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.scan_costs import ScanLimits
 
@@ -65,6 +65,28 @@ async def test_gateways_share_the_budget_of_costly_audits(monkeypatch):
             is_stopped = index == 0 and now_s >= 5000
             counts[index] += not is_stopped and await budget.reserve_cost(1000.0)
     assert counts == [13, 12]  # One every 400 s, at 2.5 cores.
+
+
+async def test_one_gateway_of_a_host_audits_until_its_lease_expires(monkeypatch):
+    monkeypatch.setattr(auditor, "MIN_INTERVAL_S", 0)
+    monkeypatch.setattr(auditor, "_SHARD_INTERVAL_S", 0)
+    monkeypatch.setattr(auditor.Auditor, "_audit_answer", audit_answer := AsyncMock(return_value="audited"))
+    table, lease, state = get_table("arrival"), shared_read.SharedLease(), SimpleNamespace(pid=1, now_s=100.0)
+    monkeypatch.setattr(shared_read, "os", SimpleNamespace(getpid=lambda: state.pid))
+    monkeypatch.setattr(shared_read, "time", SimpleNamespace(monotonic=lambda: state.now_s))
+    answer = await table.answer_query("SELECT service, SUM(cost_usd) FROM shipments GROUP BY 1")
+    instance = auditor.Auditor(
+        create_context("a", MemoryCoordinator()), table.create_planner(), GatewayMetrics(), lease
+    )
+    task, audited_steps = asyncio.create_task(instance.run_audits()), []
+    for step, (state.pid, state.now_s) in enumerate([(1, 100), (2, 104), (1, 104), (2, 108), (2, 110), (1, 111)]):
+        audit_answer.reset_mock()
+        for _ in range(20):
+            instance.offer_answer(answer)
+            await asyncio.sleep(0)
+        audited_steps += [step] * audit_answer.called
+    task.cancel()
+    assert audited_steps == [0, 2, 4]
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.scan_costs import ScanLimits
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
+from draftmark.gateway.shared_read import SharedLease
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.execution.projection import GroupSelector
@@ -28,6 +29,7 @@ MIN_INTERVAL_S = 1.0
 MAX_LOCAL_COST_S = 10.0  # A costlier audit uses the cluster's budget instead of the gateway's.
 
 _MAX_BUDGET_SHARD_COUNT = 16  # Larger clusters have more gateways, and each of them audits.
+_TAKEOVER_DELAY_S = 5.0  # The holder of the lease has priority, so the evidence accumulates in one process.
 _SAMPLED_GROUP_COUNT = 32
 _PREFERRED_AUDIT_COST_S = 1.0
 _MIN_CONCURRENT_SHARD_COUNT = 2
@@ -52,7 +54,11 @@ class ServedAnswer:
 class Auditor:
     """Audits the first model answer served after each idle period, which is independent of that answer's error."""
 
-    def __init__(self, context: ProcessContext, planner: ScanPlanner, metrics: GatewayMetrics) -> None:
+    def __init__(
+        self, context: ProcessContext, planner: ScanPlanner, metrics: GatewayMetrics, lease: SharedLease | None = None
+    ) -> None:
+        """Of the gateways that share `lease`, one audits at a time, so that a host has one budget."""
+        self._lease = lease or SharedLease()
         self._context = context
         self._planner = planner
         self._outcome_counters = {outcome: metrics.audits.labels(outcome) for outcome in _OUTCOMES}
@@ -106,8 +112,9 @@ class Auditor:
                 shard_interval_s=_SHARD_INTERVAL_S,
             )
             outcome: str | None = "abandoned"
+            is_holder = self._lease.acquire_lease(MAX_SHARD_COST_S)
             try:
-                outcome = await self._audit_answer(answer, job)
+                outcome = await self._audit_answer(answer, job) if is_holder else None
             except DraftmarkError as error:
                 logger.info("audit abandoned: %s", error)
             except Exception:
@@ -116,7 +123,10 @@ class Auditor:
                 self._outcome_counters[outcome].inc()
             self._next_answer = None
             del answer  # It would keep the models of an old view in memory.
-            await asyncio.sleep(self._compute_idle_s(job.duration_s))
+            idle_s = self._compute_idle_s(job.duration_s)
+            if is_holder:
+                self._lease.acquire_lease(idle_s + _TAKEOVER_DELAY_S)
+            await asyncio.sleep(idle_s)
 
     def _get_budget_rate(self) -> float:
         topology = self._context.topology

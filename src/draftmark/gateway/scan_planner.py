@@ -129,7 +129,7 @@ class ScanPlanner:
         extent = self._measure_extent(scope, aggregation)
         min_cost_s = self._create_plan(extent, aggregation, placement_keys, 0, ScanLimits()).cost_s
         split_ticks = extent.list_split_ticks(extent.count_parts(min_cost_s, max(len(shard_ids), 1)))
-        self._scanner.set_thread_count(extent.thread_count)
+        job.thread_count = extent.thread_count
         return await scan_in_partitions(
             lambda part: self._scanner.aggregate_rows(scope, part, job, shard_ids, read_share, split_ticks), aggregation
         )

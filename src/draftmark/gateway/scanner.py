@@ -108,6 +108,7 @@ class ScanJob:
     max_concurrent_shards: int = MAX_CONCURRENT_SHARD_COUNT
     shard_interval_s: float = 0.0  # The least mean time between the starts of two shards' scans.
     start_time: float = 0.0  # When the timeout began to count.
+    thread_count: int = MAX_CONCURRENT_SHARD_COUNT  # That can scan at once in the whole cluster.
     row_count: int = 0
     duration_s: float = 0.0  # Summed over shards.
 
@@ -182,10 +183,6 @@ class ShardScanner:
     def close(self) -> None:
         self._merge_executor.close()
 
-    def set_thread_count(self, thread_count: int) -> None:
-        """`thread_count` threads of the cluster can scan at once."""
-        self._piece_queue.set_slot_count(max(int(_CONTENDED_THREAD_SHARE * thread_count), 1))
-
     async def aggregate_rows(
         self,
         scope: RowScope,
@@ -197,6 +194,7 @@ class ShardScanner:
     ) -> GroupEstimates:
         """Evaluate `aggregation` exactly on `shard_ids`, of whose rows about `read_share` survive pruning."""
         is_cheap = scope.row_count * len(aggregation.measures) <= _MAX_CHEAP_ROW_COUNT
+        self._piece_queue.set_slot_count(max(int(_CONTENDED_THREAD_SHARE * job.thread_count), 1))
         collector = GroupCollector(scope.schema, aggregation, self._merge_executor)
         scan = _Scan(job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2, split_ticks)
         async with self._hold_slot(job, is_cheap):

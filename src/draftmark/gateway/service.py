@@ -136,7 +136,8 @@ class GatewayService:
         refiner = Refiner(planner, self._admission, self.metrics)
         process_index = context.gateway_config.process_index
         self._load = load = ProcessLoad(load_table or LoadTable(), process_index, self._admission.is_full)
-        self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, Auditor(context, planner, self.metrics))
+        auditor = Auditor(context, planner, self.metrics, shared_reads.audit_lease)
+        self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, auditor)
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
         self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows, self.find_used_keys)

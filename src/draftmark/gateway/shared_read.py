@@ -1,7 +1,9 @@
 """Shares the results of majority reads among the gateway processes of one host, through inherited memory."""
 
 import mmap
+import os
 import struct
+import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -58,9 +60,24 @@ class SharedRead:
         self._times_s[_SHARED_AT_INDEX] = time_s
 
 
+class SharedLease:
+    """Selects one of the processes that forked from its creator. A race can select two until their next calls."""
+
+    def __init__(self) -> None:
+        self._cells = memoryview(mmap.mmap(-1, mmap.PAGESIZE)).cast("d")  # The holder's process id, and the expiry.
+
+    def acquire_lease(self, duration_s: float) -> bool:
+        """Take or renew the lease for `duration_s`, and return True, unless another process holds it."""
+        cells, now_s = self._cells, time.monotonic()
+        if is_available := cells[0] == os.getpid() or cells[1] <= now_s:
+            cells[0], cells[1] = os.getpid(), now_s + duration_s
+        return is_available
+
+
 @dataclass(frozen=True)
 class SharedReads:
-    """The reads that the gateways of one cluster may share."""
+    """The reads, and the lease for audits, that the gateways of one cluster may share."""
 
     view: SharedRead = field(default_factory=SharedRead)
     catalog_version: SharedRead = field(default_factory=SharedRead)
+    audit_lease: SharedLease = field(default_factory=SharedLease)
