@@ -22,6 +22,7 @@ from draftmark.model.jit import compile_helper
 
 LANE_COUNT = 16
 PREFETCH_ITEM_COUNT = 12  # How far a loop over slices or cells prefetches ahead.
+GATHER_PADDING_BYTES = 3
 VECTOR_BYTES = 8 * LANE_COUNT  # With float64 lanes.
 
 Vector = Any
@@ -190,19 +191,38 @@ def load_vector(typing_context: Any, address: Any, first: Any, dtype: Any) -> An
     return _get_vector_type(dtype)(types.int64, types.int64, dtype), generate_code
 
 
+def _gather_lanes(context: Any, builder: Any, lane_type: Any, address: Any, indices: Any, width: Any) -> Any:
+    """Load the lanes from `address` + `width` * the unsigned `indices`."""
+    offsets, vector_type = _VectorType(types.int64), context.get_value_type(_VectorType(lane_type))
+    address, width = (_broadcast_scalar(context, builder, types.int64, offsets, each) for each in (address, width))
+    addresses = builder.add(address, builder.mul(builder.zext(indices, address.type), width))
+    pointers = builder.inttoptr(addresses, ir.VectorType(vector_type.element.as_pointer(), LANE_COUNT))
+    name = f"masked.gather.v{LANE_COUNT}{vector_type.element.intrinsic_name}.v{LANE_COUNT}p0"
+    all_lanes = context.get_value_type(_MASK)([1] * LANE_COUNT)
+    return _call_llvm(builder, name, vector_type, pointers, _INT32(1), all_lanes, vector_type(None))
+
+
 @compile_intrinsic
 def gather_vector(typing_context: Any, address: Any, indices: Any, dtype: Any) -> Any:
     """Return the items at the unsigned vector `indices` of the array of `dtype` at `address`."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        vector = context.get_value_type(signature.return_type)(None)
-        for lane in map(_INT32, range(LANE_COUNT)):
-            index = builder.zext(builder.extract_element(arguments[1], lane), _INT64)
-            item = builder.load(_compute_pointer(builder, vector.type.element, arguments[0], index), align=1)
-            vector = builder.insert_element(vector, item, lane)
-        return vector
+        lane_type = dtype.instance_type
+        return _gather_lanes(context, builder, lane_type, *arguments[:2], _INT64(lane_type.bitwidth // 8))
 
     return _get_vector_type(dtype)(types.int64, indices, dtype), generate_code
+
+
+@compile_intrinsic
+def _gather_words(typing_context: Any, address: Any, indices: Any, width: Any) -> Any:
+    signature = _VectorType(types.uint32)(types.int64, indices, types.int64)
+    return signature, lambda context, builder, _, values: _gather_lanes(context, builder, types.uint32, *values)
+
+
+@compile_helper
+def gather_codes(address: int, indices: Vector, width: int) -> Vector:
+    """Return unsigned items of up to 4 bytes as uint32. The array needs GATHER_PADDING_BYTES after its last item."""
+    return _gather_words(address, indices, width) & ((1 << 8 * width) - 1)
 
 
 @compile_intrinsic
@@ -216,15 +236,15 @@ def store_vector(typing_context: Any, address: Any, first: Any, vector: Any) -> 
     return types.void(types.int64, types.int64, vector), generate_code
 
 
-def _prefetch_line(builder: Any, address: Any) -> None:
-    flags = map(_INT32, (0, 3, 1))  # Read, keep in all levels, data.
+def _prefetch_line(builder: Any, address: Any, locality: int = 3) -> None:
+    flags = map(_INT32, (0, locality, 1))  # Read, and data.
     _call_llvm(builder, "prefetch.p0", ir.VoidType(), builder.inttoptr(address, cgutils.voidptr_t), *flags)
 
 
 @compile_intrinsic
-def prefetch(typing_context: Any, address: Any) -> Any:
-    """Start loading the cache line at `address`, which may be invalid."""
-    return types.void(types.int64), lambda _, builder, __, values: _prefetch_line(builder, values[0])
+def prefetch_far(typing_context: Any, address: Any) -> Any:
+    """Start loading the cache line at `address`, which may be invalid, into the second-level cache."""
+    return types.void(types.int64), lambda _, builder, __, values: _prefetch_line(builder, values[0], 2)
 
 
 @compile_intrinsic
@@ -286,20 +306,9 @@ def mask_lanes(count: int) -> Mask:
 
 
 @compile_intrinsic
-def load_mask(typing_context: Any, address: Any, index: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        bits = builder.load(_compute_pointer(builder, _MASK_BITS, *arguments))
-        return builder.bitcast(bits, context.get_value_type(_MASK))
-
-    return _MASK(types.int64, types.int64), generate_code
-
-
-@compile_intrinsic
-def store_mask(typing_context: Any, address: Any, index: Any, mask: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        builder.store(builder.bitcast(arguments[2], _MASK_BITS), _compute_pointer(builder, _MASK_BITS, *arguments[:2]))
-
-    return types.void(types.int64, types.int64, _MASK), generate_code
+def pack_mask(typing_context: Any, mask: Any) -> Any:
+    """Return an int64 with a bit for each lane."""
+    return types.int64(_MASK), lambda _, builder, __, values: builder.zext(builder.bitcast(*values, _MASK_BITS), _INT64)
 
 
 @compile_intrinsic

@@ -31,7 +31,7 @@ from draftmark.model.estimation.source_table import (
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_callee, compile_kernel
-from draftmark.model.vectors import view_array
+from draftmark.model.vectors import GATHER_PADDING_BYTES, view_array
 
 PASSING_STATE = 2  # In `RemainderFilter.states`.
 
@@ -99,7 +99,7 @@ def _compile_conditions(
 
     The first of its code ranges is that of PASSING_STATE.
     """
-    range_count, mask_size, level_count = 1, 0, 0
+    range_count, mask_size, level_count = 1, GATHER_PADDING_BYTES, 0
     for index in range(len(sources)):
         level_count = max(level_count, get_set(sources[index]).first_bin_counts[1])
         for condition in conditions[index]:

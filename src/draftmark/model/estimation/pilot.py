@@ -12,18 +12,16 @@ from draftmark.model.estimation.cell_state import (
     FIRST_FILTER_FEATURE,
     ValueColumn,
 )
-from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
+from draftmark.model.estimation.filters import MAX_CONTROL_COUNT, Filters
+from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.sample_reader import (
-    BLOCK_BYTES,
-    BLOCK_VECTOR_COUNT,
-    BUFFER_BYTES,
-    HEIGHTS,
-    compute_height,
-    decode_inverse_sizes,
-    decode_times,
-    decode_values,
-    fill_buffer,
-    read_block,
+    STAIRCASE_BYTES,
+    apply_filter,
+    fill_staircase,
+    locate_vector,
+    read_inverse_sizes,
+    read_times,
+    read_values,
 )
 from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_value
 from draftmark.model.estimation.spans import ReadPlan, get_source_reads
@@ -48,7 +46,7 @@ PILOT_WEIGHT, PILOT_MATCHES, PILOT_VALUES, PILOT_SUM, PILOT_ROW_COUNT = range(5)
 _MAX_FEATURE_COUNT = FIRST_FILTER_FEATURE + 2 * MAX_CONTROL_COUNT
 _FEATURE_BYTES = 8 * LANE_COUNT * _MAX_FEATURE_COUNT
 _PRODUCT_BYTES = _FEATURE_BYTES * (_MAX_FEATURE_COUNT + 3) // 2
-_COEFFICIENT_BYTES = 8 * 2 * MAX_CONTROL_COUNT
+_STAIRCASES_BYTES, _HEIGHTS_BYTES = STAIRCASE_BYTES * MAX_CONTROL_COUNT, 8 * MAX_CONTROL_COUNT
 
 
 def create_products(cell_count: int, feature_count: int) -> np.ndarray:
@@ -82,32 +80,37 @@ def _move_products(sums: int, feature_count: int, products: np.ndarray) -> None:
 
 @compile_helper
 def _add_vectors(
-    value: ValueColumn,
+    columns: tuple[ScannedSample, Filters, ValueColumn],
     window: Any,
     control_count: int,
     inverse_scale: float,
     vectors: np.ndarray,
-    first_index: int,
-    scratch: tuple[int, int, int],
+    index_range: tuple[int, int],
+    scratch: tuple[int, np.ndarray, int, int],
     totals: np.ndarray,
 ) -> None:
-    """`first_index` is that of the first of `vectors` in the block."""
-    (block, features, sums), row_count = scratch, 0
+    (sample, filters, value), (staircases, first_heights, features, sums), row_count = columns, scratch, 0
     total_weight = total_matches = total_values = total_sum = broadcast(0.0)
-    for index, vector in enumerate(vectors, first_index):
-        is_read, matches, fine_shares, coarse_shares = decode_times(window, vector, block, index)
+    for index in range(*index_range):
+        location = locate_vector(sample, vectors, index)
+        is_read, matches, fine_shares, coarse_shares = read_times(sample, window, vectors[np.uint64(index)], location)
         store_vector(features, 0, fine_shares)
         store_vector(features, LANE_COUNT, coarse_shares)
-        for control in range(control_count):
-            heights = load_vector(block + HEIGHTS + control * BUFFER_BYTES, index * LANE_COUNT, np.float64)
-            cuts, item = select(heights > 1.5, 1.0, 0.0), (FIRST_FILTER_FEATURE + 2 * control) * LANE_COUNT
-            store_vector(features, item, (heights - 2 * cuts) * coarse_shares)
-            store_vector(features, item + LANE_COUNT, cuts * coarse_shares)
+        for control, column in enumerate(filters.columns):
+            staircase = staircases + control * STAIRCASE_BYTES if control < control_count else 0
+            heights = broadcast(first_heights[np.uint64(control)] if staircase else 0.0)
+            if column.range_count:
+                passes, heights = apply_filter(filters, column, location, staircase, heights)
+                matches &= passes
+            if staircase:
+                cuts, item = select(heights > 1.5, 1.0, 0.0), (FIRST_FILTER_FEATURE + 2 * control) * LANE_COUNT
+                store_vector(features, item, (heights - 2 * cuts) * coarse_shares)
+                store_vector(features, item + LANE_COUNT, cuts * coarse_shares)
         is_read &= matches | ((coarse_shares if control_count else fine_shares) > 0)
-        inverse_sizes = select(is_read, decode_inverse_sizes(block, index), 0.0)
+        inverse_sizes = select(is_read, read_inverse_sizes(sample, location), 0.0)
         weights, hits = inverse_sizes * inverse_sizes, select(matches, inverse_sizes, 0.0)
         if value.address:
-            has_value, values = decode_values(value, block, index, is_read)
+            has_value, values = read_values(value, location, is_read)
             scaled_values = inverse_sizes * values * inverse_scale
             weights += scaled_values * scaled_values
             total_values, total_sum = total_values + select(has_value, hits, 0.0), total_sum + hits * values
@@ -135,35 +138,23 @@ def _scan_source(
 ) -> None:
     source, (reads, vectors, start) = table.sources[source_index], get_source_reads(plan, source_index)
     sample, filters, value = get_sample(source), get_filters(table, source), get_value(source)
-    block, sums = allocate_stack(BLOCK_BYTES), allocate_stack(_PRODUCT_BYTES)
-    scratch = block, allocate_stack(_FEATURE_BYTES), sums
-    fill_buffer(sums, _PRODUCT_BYTES // (8 * LANE_COUNT), 0.0)
-    # With these coefficients, a height tells both features of a control: in a cut bin, it is the passing share plus 2.
-    coefficients = view_array(allocate_stack(_COEFFICIENT_BYTES), 0.0, (2 * MAX_CONTROL_COUNT,))
-    coefficients[::2], coefficients[1::2] = 1.0, 2.0
-    block_start, block_stop, block_level = start, start, 0
+    staircases, sums, bin_level = allocate_stack(_STAIRCASES_BYTES), allocate_stack(_PRODUCT_BYTES), -1
+    first_heights = view_array(allocate_stack(_HEIGHTS_BYTES), 0.0, (MAX_CONTROL_COUNT,))
+    scratch = staircases, first_heights, allocate_stack(_FEATURE_BYTES), sums
+    view_array(sums, 0.0, (_PRODUCT_BYTES // 8,))[:] = 0
     for index, read in enumerate(reads):
         next_matrix = products[product_indices[reads[min(index + PREFETCH_ITEM_COUNT, len(reads) - 1)].cell]]
         prefetch_item(next_matrix, 0)
         prefetch_item(next_matrix[-1], 0)
         window, matrix = windows[read.window], products[product_indices[read.cell]]
         control_count = len(filters.steps) if window.bin_level >= 0 else 0
-        while start < read.stop_vector:
-            if start == block_stop or window.bin_level != block_level:
-                block_start, block_stop, block_level = (
-                    start,
-                    min(start + BLOCK_VECTOR_COUNT, len(vectors)),
-                    window.bin_level,
-                )
-                for control in range(control_count):
-                    base = compute_height(filters.steps[control, block_level], 0, (1.0, 2.0))
-                    fill_buffer(block + HEIGHTS + control * BUFFER_BYTES, block_stop - start, base)
-                arguments = vectors[start:], block_stop - start, block_level, coefficients
-                read_block(sample, filters, value, *arguments, np.int64(BUFFER_BYTES), block)
-            stop = min(block_stop, read.stop_vector)
-            inputs = value, window, control_count, inverse_scales[read.cell], vectors[start:stop]
-            _add_vectors(*inputs, start - block_start, scratch, matrix[-1])
-            start = stop
+        for control in range(control_count if window.bin_level != bin_level else 0):
+            # With these coefficients, a height tells both features: in a cut bin, it is the passing share plus 2.
+            steps, staircase = filters.steps[control, window.bin_level], staircases + control * STAIRCASE_BYTES
+            first_heights[control] = fill_staircase(steps, (1.0, 2.0), staircase)
+        inputs = (sample, filters, value), window, control_count, inverse_scales[read.cell]
+        _add_vectors(*inputs, vectors, (start, np.int64(read.stop_vector)), scratch, matrix[-1])
+        start, bin_level = read.stop_vector, window.bin_level
         _move_products(sums, FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1, matrix)
 
 

@@ -14,17 +14,17 @@ from draftmark.model.estimation.cell_state import (
     Predictor,
     ValueColumn,
 )
-from draftmark.model.estimation.filters import INSIDE, OUTSIDE, Filters
+from draftmark.model.estimation.filters import INSIDE, MAX_CONTROL_COUNT, OUTSIDE, Filters
+from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.sample_reader import (
-    BLOCK_BYTES,
-    BLOCK_VECTOR_COUNT,
-    HEIGHTS,
+    STAIRCASE_BYTES,
+    apply_filter,
     compute_height,
-    decode_inverse_sizes,
-    decode_times,
-    decode_values,
-    fill_buffer,
-    read_block,
+    fill_staircase,
+    locate_vector,
+    read_inverse_sizes,
+    read_times,
+    read_values,
 )
 from draftmark.model.estimation.source_table import SourceTable, get_filters, get_grids, get_sample, get_value
 from draftmark.model.estimation.spans import ReadPlan, get_source_reads
@@ -37,10 +37,11 @@ from draftmark.model.vectors import (
     allocate_stack,
     broadcast,
     count_lanes,
-    load_vector,
     prefetch_item,
     select,
 )
+
+_STAIRCASES_BYTES = STAIRCASE_BYTES * MAX_CONTROL_COUNT
 
 
 @compile_helper
@@ -84,67 +85,67 @@ def _record_max_errors(filters: Filters, window: Any, coefficients: np.ndarray, 
             match_high + passing_high,
         )
         low_gap, high_gap = min(low_gap, failing_low - own_low), min(high_gap, own_high - failing_high)
-    for state in range(window.state_count):
-        is_inside, base, coarse = (
-            window.states[state, 0],
-            coefficients[0] * window.states[state, 1],
-            window.states[state, 2],
-        )
+    match_below, match_above = maximums[MATCH, 0], maximums[MATCH, 1]
+    mismatch_below, mismatch_above, state = maximums[MISMATCH, 0], maximums[MISMATCH, 1], np.uint64(0)
+    while window.times[state] < window.scan_end:
+        is_inside, coarse = window.states[state, 0], window.states[state, 2]
+        base, state = coefficients[0] * window.states[state, 1], state + np.uint64(1)
         if is_inside:
-            maximums[MATCH, 0] = max(maximums[MATCH, 0], base + coarse * match_high - 1)
-            maximums[MATCH, 1] = max(maximums[MATCH, 1], 1 - base - coarse * match_low)
+            match_below = max(match_below, base + coarse * match_high - 1)
+            match_above = max(match_above, 1 - base - coarse * match_low)
         if low_gap < np.inf or not is_inside:
-            maximums[MISMATCH, 0] = max(maximums[MISMATCH, 0], base + coarse * (high - high_gap if is_inside else high))
-            maximums[MISMATCH, 1] = max(maximums[MISMATCH, 1], -base - coarse * (low + low_gap if is_inside else low))
+            mismatch_below = max(mismatch_below, base + coarse * (high - high_gap if is_inside else high))
+            mismatch_above = max(mismatch_above, -base - coarse * (low + low_gap if is_inside else low))
+    maximums[MATCH, 0], maximums[MATCH, 1] = match_below, match_above
+    maximums[MISMATCH, 0], maximums[MISMATCH, 1] = mismatch_below, mismatch_above
 
 
 @compile_helper
 def _add_vectors(
-    value: ValueColumn,
+    columns: tuple[ScannedSample, Filters, ValueColumn],
     window: Any,
     read: Any,
     predictor: Predictor,
     vectors: np.ndarray,
-    index_range: tuple[int, int, int],
-    block: int,
+    start: int,
+    staircases: int,
     sums: Any,
 ) -> None:
-    """`index_range` has the first of `vectors` in the block, and the range of those to add."""
-    (block_start, start, stop), cell = index_range, np.uint64(read.cell)
-    has_bins, has_sums, main_vector, pilot_threshold = (
-        window.bin_level >= 0,
-        window.has_sums,
-        read.main_vector,
-        read.pilot_threshold,
-    )
-    fine_coefficient, main_scale = (
-        predictor.coefficients[cell, 0],
-        1 / (FRACTIONS[np.uint64(read.level)] - pilot_threshold),
-    )
-    substitute_indicator, substitute_value = predictor.substitutes[cell, 0], predictor.substitutes[cell, 1]
+    """Add the `vectors` of `read`, of which `start` is the first."""
+    (sample, filters, value), cell = columns, np.uint64(read.cell)
+    control_count, coefficients = len(filters.steps) if window.bin_level >= 0 else 0, predictor.coefficients[cell]
+    first_height = coefficients[1] if control_count else 0.0
+    for control in range(control_count):
+        feature, steps = np.uint64(FIRST_FILTER_FEATURE + 2 * control), filters.steps[control, window.bin_level]
+        pair = coefficients[feature], coefficients[feature + np.uint64(1)]
+        first_height += fill_staircase(steps, pair, staircases + control * STAIRCASE_BYTES)
+    has_sums, main_vector, pilot_threshold = window.has_sums, read.main_vector, read.pilot_threshold
+    fine_coefficient, main_scale = coefficients[0], 1 / (FRACTIONS[np.uint64(read.level)] - pilot_threshold)
     rows = counts = total = row_variance = count_variance = variance = covariance = broadcast(0.0)
     row_count = match_count = value_count = 0
-    for vector_index in range(start, stop):
-        index, scale = vector_index - block_start, main_scale if vector_index >= main_vector else 0.0
-        is_read, matches, fine_shares, coarse_shares = decode_times(
-            window, vectors[np.uint64(vector_index)], block, index
-        )
-        predictions = fine_coefficient * fine_shares
-        if has_bins:
-            predictions += load_vector(block + HEIGHTS, index * LANE_COUNT, np.float64) * coarse_shares
-        row_residuals = select(matches, 1.0, 0.0) - predictions
-        weights = select(is_read, max(decode_inverse_sizes(block, index) * scale - pilot_threshold * scale, 1.0), 0.0)
+    for index in range(start, read.stop_vector):
+        location, heights = locate_vector(sample, vectors, index), broadcast(first_height)
+        is_read, matches, fine_shares, coarse_shares = read_times(sample, window, vectors[np.uint64(index)], location)
+        for control, column in enumerate(filters.columns):
+            if column.range_count:
+                staircase = staircases + control * STAIRCASE_BYTES if control < control_count else 0
+                passes, heights = apply_filter(filters, column, location, staircase, heights)
+                matches &= passes
+        predictions = fine_coefficient * fine_shares + heights * coarse_shares
+        row_residuals = select(matches, 1.0 - predictions, -predictions)
+        scale = main_scale if index >= main_vector else 0.0
+        weights = select(is_read, max((read_inverse_sizes(sample, location) - pilot_threshold) * scale, 1.0), 0.0)
         factors = weights * weights - weights
         rows += weights * row_residuals
         row_variance += factors * row_residuals * row_residuals
         row_count, match_count = row_count + count_lanes(is_read), match_count + count_lanes(matches)
         if value.address:
-            has_value, values = decode_values(value, block, index, is_read)
+            has_value, values = read_values(value, location, is_read)
             if has_sums:
                 count_residuals, residuals = select(has_value, row_residuals, 0.0), row_residuals * values
             else:
-                count_residuals = select(matches & has_value, 1.0, 0.0) - predictions * substitute_indicator
-                residuals = select(matches, values, 0.0) - predictions * substitute_value
+                count_residuals = select(matches & has_value, 1.0, 0.0) - predictions * predictor.substitutes[cell, 0]
+                residuals = select(matches, values, 0.0) - predictions * predictor.substitutes[cell, 1]
             counts, total = counts + weights * count_residuals, total + weights * residuals
             count_variance += factors * count_residuals * count_residuals
             variance += factors * residuals * residuals
@@ -175,35 +176,19 @@ def _scan_source(
     predictor: Predictor,
     residuals: np.ndarray,
 ) -> None:
-    source, block = table.sources[source_index], allocate_stack(BLOCK_BYTES)
+    source, staircases = table.sources[source_index], allocate_stack(_STAIRCASES_BYTES)
     sample, filters, value = get_sample(source), get_filters(table, source), get_value(source)
     grid_values, (reads, vectors, start) = get_grids(source).values, get_source_reads(plan, source_index)
-    block_start = block_stop = start
     for index, read in enumerate(reads):
-        next_cell = reads[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(reads) - 1))].cell
-        prefetch_item(residuals, next_cell)
-        prefetch_item(predictor.coefficients, next_cell * predictor.coefficients.shape[1])
-        prefetch_item(predictor.substitutes, 2 * next_cell)
+        following = reads[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(reads) - 1))]
+        prefetch_item(residuals, following.cell)
+        prefetch_item(predictor.coefficients, following.cell * predictor.coefficients.shape[1])
+        for offset in windows[np.uint64(following.window)].extreme_offsets:
+            prefetch_item(grid_values, offset + following.stratum)
         window, sums = windows[np.uint64(read.window)], residuals[np.uint64(read.cell)]
-        coefficients, bin_level = predictor.coefficients[np.uint64(read.cell)], window.bin_level
-        block_stop = start if bin_level >= 0 else block_stop  # The heights are one cell's. Other blocks span slices.
-        while start < read.stop_vector:
-            if start == block_stop:
-                block_start, block_stop = (
-                    start,
-                    min(start + BLOCK_VECTOR_COUNT, read.stop_vector if bin_level >= 0 else len(vectors)),
-                )
-                if bin_level >= 0:
-                    base = coefficients[1]
-                    for control in range(len(filters.steps)):
-                        pair = coefficients[FIRST_FILTER_FEATURE + 2 * control :]
-                        base += compute_height(filters.steps[control, bin_level], 0, (pair[0], pair[1]))
-                    fill_buffer(block + HEIGHTS, block_stop - start, base)
-                arguments = vectors[start:], block_stop - start, bin_level, coefficients[FIRST_FILTER_FEATURE:]
-                read_block(sample, filters, value, *arguments, np.int64(0), block)
-            stop = min(block_stop, read.stop_vector)
-            _add_vectors(value, window, read, predictor, vectors, (block_start, start, stop), block, sums)
-            start = stop
+        if start < read.stop_vector:
+            _add_vectors((sample, filters, value), window, read, predictor, vectors, start, staircases, sums)
+        coefficients, start = predictor.coefficients[np.uint64(read.cell)], read.stop_vector
         if read.level:
             scale, kind = 1 / (FRACTIONS[np.uint64(read.level)] - read.pilot_threshold), np.uint64(1 - window.has_sums)
             _record_max_weights(value, window, grid_values, read.stratum, scale, sums.max_weighted[kind])

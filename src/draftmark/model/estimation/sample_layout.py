@@ -19,7 +19,7 @@ from draftmark.model.estimation.packed_columns import PackedColumn, pack_column,
 from draftmark.model.estimation.sample_order import SampleRuns, divide_into_runs
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.model.vectors import LANE_COUNT
+from draftmark.model.vectors import GATHER_PADDING_BYTES, LANE_COUNT
 from draftmark.sql.arrays import convert_to_numpy
 
 _MAX_COPIED_ROW_COUNT = 1 << 19  # Of one stratum. Only a query of a short time range reads its later runs.
@@ -134,7 +134,7 @@ def _place_runs(all_runs: Mapping[_Columns, SampleRuns], masks: Mapping[_Columns
         row_counts = runs.row_counts[masks[columns]].astype(np.int64)
         runs.starts[masks[columns]] = position + row_counts.cumsum() - row_counts
         position += int(row_counts.sum())
-    return (position // LANE_COUNT + 1) * LANE_COUNT
+    return ((position + GATHER_PADDING_BYTES) // LANE_COUNT + 1) * LANE_COUNT
 
 
 def lay_out_sample(

@@ -12,8 +12,8 @@ from draftmark.model.estimation.compiled_sources import Source, compile_sources
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import StratumChoice
 from draftmark.model.estimation.sample_layout import SampleRows
-from draftmark.model.estimation.sample_reader import BLOCK_BYTES, BLOCK_VECTOR_COUNT, PASSES, read_block
-from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_selection, get_value
+from draftmark.model.estimation.sample_reader import apply_filter, locate_vector
+from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_selection
 from draftmark.model.estimation.spans import (
     VECTOR,
     count_vectors,
@@ -26,7 +26,7 @@ from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE
-from draftmark.model.vectors import LANE_COUNT, allocate_stack, view_array
+from draftmark.model.vectors import LANE_COUNT, broadcast, pack_mask, unpack_mask
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.predicates import collect_columns, match_rows
 from draftmark.sql.aggregation import And, Predicate, RowExpression
@@ -55,19 +55,17 @@ class WeightedRows(NamedTuple):
 def _list_passing_rows(table: SourceTable, vectors: np.ndarray, ends: np.ndarray, indices: np.ndarray) -> int:
     """Fill `indices` and return their number. `ends[v]` gets the number of those in `vectors[: v + 1]`."""
     source = table.sources[0]
-    sample, filters, value = get_sample(source), get_filters(table, source), get_value(source)
-    block, count = allocate_stack(BLOCK_BYTES), 0
-    passes = view_array(block + PASSES, np.uint16(0), (BLOCK_VECTOR_COUNT,))
-    for first in range(0, len(vectors), BLOCK_VECTOR_COUNT):
-        size, no_coefficients = min(BLOCK_VECTOR_COUNT, len(vectors) - first), filters.pass_rates[:0]
-        read_block(sample, filters, value, vectors[first:], size, np.int64(-1), no_coefficients, np.int64(0), block)
-        for index in range(size):
-            vector = vectors[np.uint64(first + index)]
-            lanes = np.int64(passes[index] & vector.lanes)
-            while lanes:
-                indices[np.uint64(count)] = get_row_index(sample, vector.position + trailing_zeros(lanes))  # type: ignore[call-arg]
-                lanes, count = lanes & (lanes - 1), count + 1
-            ends[np.uint64(first + index)] = count
+    sample, filters, count = get_sample(source), get_filters(table, source), 0
+    for index, vector in enumerate(vectors):
+        location, passes = locate_vector(sample, vectors, index), unpack_mask(vector.lanes)
+        for column in filters.columns:
+            if column.range_count:
+                passes &= apply_filter(filters, column, location, np.int64(0), broadcast(0.0))[0]
+        lanes = pack_mask(passes)
+        while lanes:
+            indices[np.uint64(count)] = get_row_index(sample, vector.position + trailing_zeros(lanes))  # type: ignore[call-arg]
+            lanes, count = lanes & (lanes - 1), count + 1
+        ends[index] = count
     return count
 
 
