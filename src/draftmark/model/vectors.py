@@ -191,8 +191,9 @@ def load_vector(typing_context: Any, address: Any, first: Any, dtype: Any) -> An
     return _get_vector_type(dtype)(types.int64, types.int64, dtype), generate_code
 
 
-def _gather_lanes(context: Any, builder: Any, lane_type: Any, address: Any, indices: Any, width: Any) -> Any:
-    """Load the lanes from `address` + `width` * the unsigned `indices`."""
+def _gather_lanes(context: Any, builder: Any, lane_type: Any, values: Any) -> Any:
+    """Load the lanes from `address` + `width` * the unsigned `indices`, which are the `values`."""
+    address, indices, width = values
     offsets, vector_type = _VectorType(types.int64), context.get_value_type(_VectorType(lane_type))
     address, width = (_broadcast_scalar(context, builder, types.int64, offsets, each) for each in (address, width))
     addresses = builder.add(address, builder.mul(builder.zext(indices, address.type), width))
@@ -208,7 +209,7 @@ def gather_vector(typing_context: Any, address: Any, indices: Any, dtype: Any) -
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         lane_type = dtype.instance_type
-        return _gather_lanes(context, builder, lane_type, *arguments[:2], _INT64(lane_type.bitwidth // 8))
+        return _gather_lanes(context, builder, lane_type, (*arguments[:2], _INT64(lane_type.bitwidth // 8)))
 
     return _get_vector_type(dtype)(types.int64, indices, dtype), generate_code
 
@@ -216,7 +217,7 @@ def gather_vector(typing_context: Any, address: Any, indices: Any, dtype: Any) -
 @compile_intrinsic
 def _gather_words(typing_context: Any, address: Any, indices: Any, width: Any) -> Any:
     signature = _VectorType(types.uint32)(types.int64, indices, types.int64)
-    return signature, lambda context, builder, _, values: _gather_lanes(context, builder, types.uint32, *values)
+    return signature, lambda context, builder, _, values: _gather_lanes(context, builder, types.uint32, values)
 
 
 @compile_helper

@@ -4,7 +4,7 @@ import numpy as np
 
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
-from draftmark.model.estimation.operands import describe_column
+from draftmark.model.estimation.operands import describe_columns
 from draftmark.model.estimation.stored_grids import ABSENT
 from draftmark.sql.aggregation import Measure
 
@@ -22,7 +22,7 @@ def _find_time_group(grouping: Grouping, conditions: Conditions, choice: Stratum
 def _list_extremes(grouping: Grouping, choice: StratumChoice, name: str, side: int) -> np.ndarray:
     """Return the extreme of each stratum of `choice`, or NaN if no row is known to have it."""
     stored = grouping.view.synopses[choice.synopsis_index]
-    value = grouping.view.get_shared(describe_column, choice.synopsis_index, name)
+    value = grouping.view.get_shared(describe_columns, name)[choice.synopsis_index]
     extremes, grids = (
         np.full(len(stored.stratum_row_counts[choice.columns]), np.nan),
         stored.get_stored_set(choice.columns).grids,

@@ -1,7 +1,7 @@
 """Compiles the conditions of sources into a SourceTable."""
 
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,22 +22,25 @@ from draftmark.model.estimation.source_table import (
     COLUMN,
     SOURCE,
     SourceTable,
+    describe_code_maps,
     describe_filtered_column,
     describe_set,
     get_address,
     get_bins,
+    get_code_maps,
     get_set,
 )
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.jit import compile_callee, compile_kernel
+from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
 from draftmark.model.vectors import GATHER_PADDING_BYTES, view_array
 
 PASSING_STATE = 2  # In `RemainderFilter.states`.
 
-# A condition has the address of a COLUMN, or 0 if every row passes. It has either a ValueSet or a mask of a category.
-_COLUMN, _RANGES, _RANGE_COUNT, _HAS_NULL, _MASK = range(5)
-_NO_CONDITION = (0,) * 5
+# A condition has the address of a COLUMN, or 0 if every row passes. It has either a ValueSet, or the addresses of a
+# category's mask and code maps.
+_COLUMN, _SYNOPSIS, _RANGES, _RANGE_COUNT, _HAS_NULL, _MASK, _CODE_MAPS = range(7)
+_NO_CONDITION = (0,) * 7
 
 
 class RemainderFilter(NamedTuple):
@@ -84,11 +87,15 @@ NO_SOURCES = CompiledSources(
 )
 
 
+@compile_helper
+def _count_codes(condition: np.ndarray) -> int:
+    return len(get_code_maps(condition[_CODE_MAPS], condition[_SYNOPSIS])[0])
+
+
 @compile_callee
-def _fill_category_mask(column: Any, address: int, mask: np.ndarray) -> None:
-    code_map = view_array(column.code_map[0], np.int64, (len(mask),))
-    for code in range(len(mask)):
-        mask[code] = view_array(address + code_map[code], np.bool_, (1,))[0]
+def _fill_category_mask(condition: np.ndarray, mask: np.ndarray) -> None:
+    for code, value in enumerate(get_code_maps(condition[_CODE_MAPS], condition[_SYNOPSIS])[0]):
+        mask[code] = view_array(condition[_MASK] + value, np.bool_, (1,))[0]
 
 
 @compile_kernel
@@ -103,7 +110,7 @@ def _compile_conditions(
     for index in range(len(sources)):
         level_count = max(level_count, get_set(sources[index]).first_bin_counts[1])
         for condition in conditions[index]:
-            code_count = view_array(condition[_COLUMN], COLUMN, (1,))[0].code_map[1] if condition[_MASK] else 0
+            code_count = _count_codes(condition) if condition[_MASK] else 0
             range_count, mask_size = range_count + condition[_RANGE_COUNT] + code_count // 2 + 3, mask_size + code_count
     columns, pass_rates = np.zeros(conditions.shape[:2], FILTER), np.ones(conditions.shape[:2])
     steps, masks = np.empty((len(sources), control_count, level_count), STEPS), np.empty(mask_size, np.bool_)
@@ -122,8 +129,9 @@ def _compile_conditions(
             ranges = view_array(condition[_RANGES], np.int64, (condition[_RANGE_COUNT], 2))
             has_null = condition[_HAS_NULL] != 0
             if condition[_MASK]:
-                mask, mask_size = masks[mask_size : mask_size + column.code_map[1]], mask_size + column.code_map[1]
-                _fill_category_mask(column, condition[_MASK], mask)
+                mask = masks[mask_size : mask_size + _count_codes(condition)]
+                mask_size += len(mask)
+                _fill_category_mask(condition, mask)
                 ranges, has_null = list_code_ranges(mask), mask[0]
             bins, encoding = (
                 get_bins(column),
@@ -155,40 +163,36 @@ def _compile_conditions(
     return SourceTable(sources, columns, code_ranges, steps, pass_rates), may_pass, masks
 
 
-def _describe_conditions(conditions: Conditions) -> dict[str, tuple[int, ...]]:
-    masks = {name: (0, 0, 0, get_address(mask)) for name, mask in conditions.code_masks.items()}
-    return masks | {
-        name: (get_address(values.ranges), len(values.ranges), values.has_null, 0)
-        for name, values in conditions.numbers.items()
-    }
+def _describe_condition(view: TableView, conditions: Conditions, name: str) -> tuple[int, ...]:
+    """Return the fields from _RANGES on, or none."""
+    if (values := conditions.numbers.get(name)) is not None:
+        return get_address(values.ranges), len(values.ranges), values.has_null, 0, 0
+    if (mask := conditions.code_masks.get(name)) is not None:
+        return 0, 0, 0, get_address(mask), view.get_shared(describe_code_maps, name).address
+    return ()
 
 
 def compile_sources(
     view: TableView, sources: Sequence[Source], names: Sequence[str], control_count: int
 ) -> CompiledSources:
     """Omit the sources in which no row passes. The first `control_count` of the columns `names` are controls."""
-    kept, records, rows, described, previous = list[Source](), [], list[int](), {}, None
-    filter_count = len(names) + any(source.remainder for source in sources)
+    kept, records, rows, described, previous = list[Source](), [], list[int](), [], None
+    filter_count = len(names) + any([source.remainder for source in sources])
     for source in sources:
-        index, conditions, own_names = (
-            source.synopsis_index,
-            source.conditions,
-            source.stored.column_names,
-        )
-        if any(name not in own_names and conditions.excludes_null(name) for name in names):
+        index, stored, columns, strata, groups, conditions, value = source[:7]
+        own_names = stored.column_names
+        if not own_names.issuperset(names) and any(map(conditions.excludes_null, set(names) - own_names)):
             continue
         if conditions is not previous:
-            described, previous = _describe_conditions(conditions), conditions
-        for name in names:
-            if name in described and name in own_names and name not in source.columns:
-                rows += view.get_shared(describe_filtered_column, index, name).address, *described[name]
+            described, previous = [(name, _describe_condition(view, conditions, name)) for name in names], conditions
+        for name, fields in described:
+            if fields and name in own_names and name not in columns:
+                rows += stored.get_shared(describe_filtered_column, name).address, index, *fields
             else:
                 rows += _NO_CONDITION
         rows += _NO_CONDITION * (filter_count - len(names))
-        selection = get_address(source.strata), get_address(source.groups), len(source.strata)
-        records.append(
-            (view.get_shared(describe_set, index, source.columns).address, len(kept), *selection, *source.value)
-        )
+        selection = get_address(strata), get_address(groups), len(strata)
+        records.append((stored.get_shared(describe_set, columns).address, len(kept), *selection, *value))
         kept.append(source)
     matrix = np.array(rows, np.int64).reshape(len(kept), filter_count, len(_NO_CONDITION))
     table, may_pass, masks = _compile_conditions(np.array(records, SOURCE), matrix, control_count)

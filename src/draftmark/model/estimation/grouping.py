@@ -23,6 +23,7 @@ from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
 from draftmark.sql.expressions import build_needs_exact_error
 
 _MIN_DENSE_ID_COUNT = 1 << 16  # So many ids are numbered by a table, as are eight for each stratum.
+_ONLY_GROUP_ID = np.zeros(1, np.int64)
 _MAX_CANDIDATE_COUNT = 4 * MAX_GROUP_COUNT  # Of groups times groups of time, whether or not they occur together.
 
 
@@ -58,11 +59,16 @@ def _select_listed(
 
 
 @compile_kernel
-def _add_digits(
-    strata: np.ndarray, codes: np.ndarray, code_map: np.ndarray, stride: int, group_ids: np.ndarray
-) -> None:
-    for index in range(len(strata)):
-        group_ids[index] += code_map[np.uint32(codes[np.uint32(strata[index])])] * stride
+def _number_groups(group_ids: np.ndarray, id_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the distinct `group_ids` in ascending order, and the index among them of each id, or -1."""
+    is_listed, groups_by_id, count = np.zeros(id_count, np.bool_), np.empty(id_count, np.int32), 0
+    for group_id in group_ids:
+        is_listed[np.uint64(group_id)] = True
+    distinct_ids = np.empty(min(id_count, len(group_ids)) + 1, np.int64)
+    for group_id in range(id_count):
+        distinct_ids[np.uint64(count)], groups_by_id[group_id] = group_id, count if is_listed[group_id] else -1
+        count += is_listed[group_id]
+    return distinct_ids[:count], groups_by_id
 
 
 class Grouping:
@@ -85,10 +91,13 @@ class Grouping:
                 self.strides[axis], self._id_count = self._id_count, self._id_count * axis.size
         check_group_count(self._id_count, 2**63 - 1)
         check_group_count(self.time_group_count)  # Evaluating so many ranges of time takes seconds, and omits few.
-        self._choices = self._choose_all_strata(conditions)
-        group_ids = np.concatenate([np.zeros(int(not self.strides), np.int64), *map(self._list_ids, self._choices)])
+        self._choices, group_ids = self._choose_all_strata(conditions)
+        if not self.strides:
+            group_ids = _ONLY_GROUP_ID
+        elif not len(group_ids):
+            group_ids = np.concatenate([group_ids[:0], *map(self._list_ids, self._choices)])
         self._is_dense = self._id_count <= _MIN_DENSE_ID_COUNT + 8 * len(group_ids)
-        self._set_group_ids(np.bincount(group_ids).nonzero()[0] if self._is_dense else np.unique(group_ids))
+        self._set_group_ids(group_ids if self._is_dense else np.unique(group_ids))
         check_group_count(self.cell_count, _MAX_CANDIDATE_COUNT)
 
     def _list_ids(self, choice: StratumChoice) -> np.ndarray:
@@ -99,10 +108,11 @@ class Grouping:
         return group_ids
 
     def _set_group_ids(self, group_ids: np.ndarray) -> None:
-        self.group_ids, self.cell_count, self._groups_by_id = group_ids, len(group_ids) * self.time_group_count, None
-        if self._is_dense:
-            self._groups_by_id = np.full(self._id_count, -1)
-            self._groups_by_id[group_ids] = np.arange(len(group_ids))
+        self.group_ids: np.ndarray = group_ids
+        self._groups_by_id: np.ndarray | None = None
+        if self._is_dense and self.strides:
+            self.group_ids, self._groups_by_id = _number_groups(group_ids, self._id_count)
+        self.cell_count = len(self.group_ids) * self.time_group_count
 
     def select_groups(self, group_ids: np.ndarray) -> "Grouping":
         """Return the grouping of only the ascending `group_ids`."""
@@ -113,12 +123,14 @@ class Grouping:
     def find_groups(self, group_ids: np.ndarray) -> np.ndarray:
         """Return -1 for an id that is not listed."""
         if self._groups_by_id is not None:
-            return self._groups_by_id.take(group_ids)
+            return self._groups_by_id.take(group_ids).astype(np.int64)
         groups = self.group_ids.searchsorted(group_ids)
         return np.where(np.append(self.group_ids, -1)[groups] == group_ids, groups, -1)
 
     def select_strata(self, choice: StratumChoice, offset: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the strata of `choice` whose ids plus `offset` are listed, and their groups."""
+        if not self.strides and self.cell_count:
+            return choice.strata, choice.group_ids
         if self._groups_by_id is not None:
             return _select_listed(choice.strata, choice.group_ids, self._groups_by_id[offset:])
         groups = self.find_groups(choice.group_ids + offset)
@@ -130,34 +142,32 @@ class Grouping:
         group_ids = self.group_ids.take(cells // self.time_group_count if self.time_axis else cells)
         return group_ids // self.strides[axis] % axis.size if len(self.strides) > 1 else group_ids
 
-    def _choose_all_strata(self, conditions: Conditions) -> list[StratumChoice]:
-        view, choices, times = self.view, [], conditions.time_ranges
-        range_count = len(self.time_axis.pieces if self.time_axis else times)
-        first_time, end_time = (times[0, 0], times[-1, 1]) if len(times) and range_count else (0, -(2**63))
-        for index, stored in enumerate(view.synopses):
-            if end_time <= stored.time_range[0] or stored.time_range[1] <= first_time:
-                continue
-            axes = [axis for axis in self.strides if axis.name in stored.column_names]
-            grouped = {axis.name for axis in axes if type(axis) is CategoryAxis}
-            if unlisted := [name for name in grouped if (name,) not in stored.stratum_sets]:
-                raise build_needs_exact_error(
-                    f'text column "{unlisted[0]}" has too many distinct values in or near the queried time range and '
-                    "is not a group column, so models do not list its values"
-                )
-            columns, strata = choose_strata(view, index, conditions, grouped, range_count)
-            group_ids = np.zeros(len(strata), np.int64)
-            for name, codes in zip(columns, stored.stratum_codes[columns], strict=True):
-                if name in grouped:
-                    code_map = view.get_dictionary(name).code_maps[index]
-                    _add_digits(strata, codes, code_map, self.strides[self.axes[name]], group_ids)
-            open_axes = {axis: axis.count_rows(index, conditions) for axis in axes if axis.name not in columns}
+    def _choose_all_strata(self, conditions: Conditions) -> tuple[list[StratumChoice], np.ndarray]:
+        """Also return their concatenated `group_ids`, or else an empty array."""
+        range_count, choices = len(self.time_axis.pieces if self.time_axis else conditions.time_ranges), []
+        strides = {axis.name: stride for axis, stride in self.strides.items() if type(axis) is CategoryAxis}
+        selections, all_group_ids = choose_strata(self.view, conditions, strides, range_count)
+        for index, columns, strata, group_ids in selections:
+            open_axes = {}
+            for axis in self.strides:
+                if axis.name in columns or axis.name not in (stored := self.view.synopses[index]).column_names:
+                    continue
+                if axis.name in strides and (axis.name,) not in stored.stratum_sets:
+                    raise build_needs_exact_error(
+                        f'text column "{axis.name}" has too many distinct values in or near the queried time range and '
+                        "is not a group column, so models do not list its values"
+                    )
+                open_axes[axis] = axis.count_rows(index, conditions)
             choice = StratumChoice(index, columns, strata, group_ids, open_axes)
-            choices += [choice] if len(strata) and choice.part_count else []
-        return choices
+            if len(strata) and (not open_axes or choice.part_count):
+                choices.append(choice)
+            if open_axes:
+                all_group_ids = all_group_ids[:0]
+        return choices, all_group_ids
 
     def get_choices(self, conditions: Conditions) -> list[StratumChoice]:
         """Return one for each synopsis that may have a passing row."""
-        return self._choices if conditions is self.conditions else self._choose_all_strata(conditions)
+        return self._choices if conditions is self.conditions else self._choose_all_strata(conditions)[0]
 
     def divide_ranges(self, conditions: Conditions) -> TimeRanges:
         if not self.time_axis:

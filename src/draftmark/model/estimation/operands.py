@@ -1,15 +1,16 @@
 """What a pass knows about its operand in one synopsis, before it reads a row."""
 
+import struct
+
 import numpy as np
 
-from draftmark.model.estimation.axes import convert_from_ordinals
 from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.expression_bounds import bound_expression
-from draftmark.model.estimation.filters import ValueSet
 from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
+from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL, flip_bits
 from draftmark.model.estimation.sampled_rows import NO_VALUE, Operand
+from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.stored_grids import ABSENT, ROUNDING_SHARE
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.synopsis.parts import ColumnSummary, Moment
@@ -21,7 +22,9 @@ from draftmark.storage_types import StorageType
 _OVERFLOW_MARGIN = 16
 _MAX_EXCLUDED_FACTOR = 1e6  # A filter that excludes values so much larger leaves only rounding in the grids' sums.
 _OUTLIER_FACTOR = 100  # Outliers dominate a mean that is so many times the scale of the sizes.
-_NULL_VALUE = NO_VALUE._replace(width=1, scale=1.0, may_be_null=True, minimum=np.inf, maximum=-np.inf)
+_NULL_VALUE = NO_VALUE._replace(
+    width=1, scale=1.0, may_be_null=True, minimum=np.inf, maximum=-np.inf, min_match=np.inf, max_match=-np.inf
+)
 
 
 def is_integer_operand(view: TableView, operand: str | RowExpression) -> bool:
@@ -46,42 +49,55 @@ def _find_extremes(summary: ColumnSummary) -> tuple[float, float]:
     return float(minimums.min(initial=np.inf)), float(maximums.max(initial=-np.inf))
 
 
-def _bound_cancellation(view: TableView, name: str) -> float:
-    """Return what float64 can lose of a sampled row when huge values of both signs cancel, as if it were unsampled."""
-    summaries = [stored.synopsis.summaries[name] for stored in view.synopses if name in stored.column_names]
-    minimums, maximums = zip(*map(_find_extremes, summaries), strict=True)
-    return max(min(-min(minimums), max(maximums)), 0.0) * ROUNDING_SHARE
-
-
-def describe_column(view: TableView, index: int, name: str) -> ValueColumn:
-    """Return all but the fields that depend on the query or on the sample's order."""
-    synopsis = view.synopses[index].synopsis
-    if name not in view.synopses[index].column_names:
+def _describe_own_column(stored: StoredSynopsis, name: str) -> ValueColumn:
+    if name not in stored.column_names:
         return _NULL_VALUE
-    summary, moments = synopsis.summaries[name], {moment: i for i, moment in enumerate(synopsis.moments)}
-    (minimum, maximum), rounding = _find_extremes(summary), view.get_shared(_bound_cancellation, name)
-    return _NULL_VALUE._replace(
+    summary, moments = stored.synopsis.summaries[name], {moment: i for i, moment in enumerate(stored.synopsis.moments)}
+    minimum, maximum = _find_extremes(summary)
+    value = _NULL_VALUE._replace(
         measure=moments.get(Moment("sum", name), 0) - 1,
         null_moment=moments.get(Moment("nulls", name), -1),
         removed_moment=moments.get(Moment("removed"), -1),
         may_be_null=bool(summary.row_counts[0]),
-        is_integer=view.schema.get_column(name).storage_type is not StorageType.DOUBLE,
+        is_integer=stored.schema.get_column(name).storage_type is not StorageType.DOUBLE,
         minimum=minimum,
         maximum=maximum,
-        max_scaled_negative=max(float(summary.max_scaled_negative), rounding),
-        max_scaled_positive=max(float(summary.max_scaled_positive), rounding),
+        min_match=minimum,
+        max_match=maximum,
+        max_scaled_negative=float(summary.max_scaled_negative),
+        max_scaled_positive=float(summary.max_scaled_positive),
     )
+    if (column := stored.rows.columns.get(name)) is None:
+        return value
+    codes, (offset, _, _, divisor) = column.codes, column.encoding
+    return ValueColumn(codes.ctypes.data, codes.itemsize, offset, 1 / divisor if divisor else 0.0, *value[4:])
+
+
+def describe_columns(view: TableView, name: str) -> list[ValueColumn]:
+    """Describe all rows of the column in each synopsis. The address is 0 if its sample lacks the column."""
+    values = [stored.get_shared(_describe_own_column, name) for stored in view.synopses]
+    # What float64 can lose of a sampled row when huge values of both signs cancel counts as an unsampled row.
+    cancelled = min(-min(value.minimum for value in values), max(value.maximum for value in values))
+    rounding = max(cancelled, 0.0) * ROUNDING_SHARE
+    return [
+        value._replace(
+            max_scaled_negative=max(value.max_scaled_negative, rounding),
+            max_scaled_positive=max(value.max_scaled_positive, rounding),
+        )
+        if value is not _NULL_VALUE and rounding > min(value.max_scaled_negative, value.max_scaled_positive)
+        else value
+        for value in values
+    ]
 
 
 def _get_max_scaled(limits: ColumnSummary | ValueColumn) -> float:
     return max(limits.max_scaled_negative, limits.max_scaled_positive)
 
 
-@np.errstate(all="ignore")
 def find_rounded_strata(view: TableView, index: int, columns: tuple[str, ...], name: str) -> np.ndarray | None:
     """Return the mask of the strata whose sums float64 rounds by more than an unsampled row can add, if any."""
-    stored, value = view.synopses[index], view.get_shared(describe_column, index, name)
-    limit = _get_max_scaled(value) / FRACTIONS[stored.level] / ROUNDING_SHARE
+    stored, value = view.synopses[index], view.get_shared(describe_columns, name)[index]
+    limit = _get_max_scaled(value) / FRACTIONS.item(stored.level) / ROUNDING_SHARE
     if value.measure < 0 or not stored.level or max(-value.minimum, value.maximum) * stored.row_count <= limit:
         return None
     grids, masks = stored.get_stored_set(columns).grids, []
@@ -90,68 +106,73 @@ def find_rounded_strata(view: TableView, index: int, columns: tuple[str, ...], n
         if tier["extreme_offset"] != ABSENT:
             low, high = grids.get_part(tier, tier["extreme_offset"], 2 * value.measure + 2)[-2:]
         sums = totals[1 + value.measure] if len(totals) > 1 else np.nan
-        masks.append(np.abs(sums) + 2 * totals[0] * np.minimum(-low, high).clip(0) > limit)
+        with np.errstate(all="ignore"):
+            masks.append(np.abs(sums) + 2 * totals[0] * np.minimum(-low, high).clip(0) > limit)
     return mask if (mask := np.concatenate(masks)).any() else None
 
 
 @np.errstate(all="ignore")
+def _guess_totals(stored: StoredSynopsis, name: str) -> tuple[float, float, float]:
+    """Return the total of a column and of its magnitude, from its bins' middles or else its grids, and its count."""
+    if (summary := stored.synopsis.summaries.get(name)) is None or not summary.row_counts[1:].any():
+        return 0.0, 0.0, 0.0
+    counts, grids = summary.row_counts[1:], stored.get_stored_set(()).grids
+    totals = grids.get_totals(grids.tiers[0])[:, 0]
+    middles = np.where(counts > 0, summary.minimums[1:] / 2 + summary.maximums[1:] / 2, 0)
+    if name in stored.synopsis.measures and len(totals) > 1:
+        total = float(totals[1 + stored.synopsis.measures.index(name)])
+    else:
+        total = float(np.sort(middles.repeat(np.ceil(counts * 1000 / counts.sum()).astype(int)))[500] * counts.sum())
+    magnitude = float(np.abs(middles) @ counts) if middles.min() < 0 < middles.max() and len(counts) > 1 else total
+    if abs(total) > (limit := _OUTLIER_FACTOR * _get_max_scaled(summary)) * counts.sum():
+        counts = counts * (np.abs(middles) <= limit)  # The larger values are sampled, and need no prediction.
+        total, magnitude = float(middles @ counts), float(np.abs(middles) @ counts)
+    return total, abs(magnitude), float(counts.sum())
+
+
 def guess_moments(view: TableView, name: str) -> tuple[float, float]:
-    """Return the mean of a column and of its magnitude, from the middles of its bins or else from its totals."""
-    total = magnitude = count = 0.0
-    for stored in view.synopses:
-        if (summary := stored.synopsis.summaries.get(name)) is None or not summary.row_counts[1:].any():
-            continue
-        counts, grids = summary.row_counts[1:], stored.get_stored_set(()).grids
-        totals = grids.get_totals(grids.tiers[0])[:, 0]
-        middles = np.where(counts > 0, summary.minimums[1:] / 2 + summary.maximums[1:] / 2, 0)
-        own_total = own_magnitude = float(
-            np.sort(middles.repeat(np.ceil(counts * 1000 / counts.sum()).astype(int)))[500] * counts.sum()
-        )
-        if name in stored.synopsis.measures and len(totals) > 1:
-            own_total = own_magnitude = float(totals[1 + stored.synopsis.measures.index(name)])
-        if middles.min() < 0 < middles.max() and len(counts) > 1:
-            own_magnitude = float(np.abs(middles) @ counts)
-        if abs(own_total) > (limit := _OUTLIER_FACTOR * _get_max_scaled(summary)) * counts.sum():
-            counts = counts * (np.abs(middles) <= limit)  # The larger values are sampled, and need no prediction.
-            own_total, own_magnitude = float(middles @ counts), float(np.abs(middles) @ counts)
-        total, magnitude, count = total + own_total, magnitude + abs(own_magnitude), count + counts.sum()
+    """Return the mean of a column and of its magnitude."""
+    parts = [stored.get_shared(_guess_totals, name) for stored in view.synopses]
+    total, magnitude, count = map(sum, zip((0.0, 0.0, 0.0), *parts, strict=True))
     return total / max(count, 1), magnitude / max(count, 1)
 
 
-def _find_value_limits(values: ValueSet | None, is_integer: bool) -> tuple[float, float]:
-    if values is None:
-        return -np.inf, np.inf
-    if not len(values.ranges):
-        return np.inf, -np.inf
-    ordinals = np.array([values.ranges[0, 0], values.ranges[-1, 1]])
-    low, high = map(float, convert_from_ordinals(ordinals, not is_integer).tolist())
-    return -np.inf if ordinals[0] == MIN_ORDINAL else low, np.inf if ordinals[1] == MAX_ORDINAL else high
+def _convert_limit(ordinal: int, unlimited_ordinal: int, is_integer: bool) -> float:
+    if ordinal == unlimited_ordinal:
+        return ordinal * np.inf
+    return float(ordinal) if is_integer else struct.unpack("d", struct.pack("q", flip_bits(ordinal)))[0]
 
 
 def describe_operand(view: TableView, index: int, conditions: Conditions, operand: Operand) -> ValueColumn:
-    """Return all but the fields that depend on the sample's order."""
+    """The caller must set the address of an expression."""
     if operand is None:
         return NO_VALUE
     if isinstance(operand, RowExpression):  # Its value counts as NULL in the rows that do not match.
         limits = bound_expression(view, index, conditions, operand)
         return _NULL_VALUE._replace(**limits._asdict(), min_match=limits.minimum, max_match=limits.maximum)
-    value = view.get_shared(describe_column, index, operand)
-    low, high = _find_value_limits(conditions.numbers.get(operand), is_integer_operand(view, operand))
-    low, high = max(value.minimum, low), min(value.maximum, high)
+    value = view.get_shared(describe_columns, operand)[index]
+    if (values := conditions.numbers.get(operand)) is None:
+        return value
+    low, high = np.inf, -np.inf
+    if len(values.ranges):
+        low = max(value.minimum, _convert_limit(values.ranges.item(0), MIN_ORDINAL, value.is_integer))
+        high = min(value.maximum, _convert_limit(values.ranges.item(-1), MAX_ORDINAL, value.is_integer))
     is_rounded_away = 0 < _MAX_EXCLUDED_FACTOR * max(-low, high) < max(-value.minimum, value.maximum)
-    return value._replace(
-        measure=-1 if is_rounded_away else value.measure,
-        may_be_null=value.may_be_null and not conditions.excludes_null(operand),
-        min_match=low,
-        max_match=high,
-    )
+    measure, may_be_null = -1 if is_rounded_away else value.measure, value.may_be_null and values.has_null
+    # `_replace` takes three times as long.
+    return ValueColumn._make((*value[:4], measure, *value[5:7], may_be_null, *value[8:11], low, high, *value[13:]))
 
 
-def check_overflow(view: TableView, value: ValueColumn) -> None:
-    if max(-value.minimum, value.maximum) * _OVERFLOW_MARGIN * view.row_count == np.inf:
+def check_overflow(view: TableView, magnitude: float) -> None:
+    if magnitude * _OVERFLOW_MARGIN * view.row_count == np.inf:
         raise build_needs_exact_error("the totals of the aggregated value can overflow in models")
 
 
 def can_be_null(grouping: Grouping, conditions: Conditions, operand: Operand) -> bool:
-    indices = [choice.synopsis_index for choice in grouping.get_choices(conditions)]
-    return any(describe_operand(grouping.view, index, conditions, operand).may_be_null for index in indices)
+    view = grouping.view
+    if isinstance(operand, str) and not any(
+        [value.may_be_null for value in view.get_shared(describe_columns, operand)]
+    ):
+        return False
+    choices = grouping.get_choices(conditions)
+    return any(describe_operand(view, choice.synopsis_index, conditions, operand).may_be_null for choice in choices)

@@ -107,8 +107,12 @@ def _compute_ordinal(encoding: Encoding, code: Any) -> int:
 def count_codes_below(encoding: Encoding, ordinal: int, is_inclusive: bool) -> Any:
     """Return the highest code whose value is below `ordinal` or, if `is_inclusive`, equal to it. That may be NULL's."""
     low, high, one = np.uint64(0), np.uint64(encoding.max_code), np.uint64(1)
+    number = np.int64(flip_bits(ordinal)).view(np.float64) * encoding.divisor if encoding.is_double else 1.0 * ordinal
+    guess = number - encoding.offset
+    probe = np.uint64(guess - 1 if 2 < guess < _MAX_EXACT_INTEGER else 0)  # Two probes usually leave only a few codes.
     while low < high:
-        middle = high - ((high - low) >> one)
+        middle = probe if low < probe <= high else high - ((high - low) >> one)
+        probe = probe + np.uint64(3) if low == 0 else low
         value = _compute_ordinal(encoding, middle)
         if value < ordinal or (is_inclusive and value == ordinal):
             low = middle

@@ -53,6 +53,7 @@ class PassRequest:
     has_value: bool
     mean: float = 0.0  # Guesses of the value's mean and mean magnitude.
     magnitude: float = 0.0
+    max_magnitude: float = 0.0  # In the matching rows of the sources.
     unpredicted: tuple[np.ndarray, np.ndarray] | None = None  # CELL and RESIDUALS of rows whose prediction is 0.
 
 
@@ -136,10 +137,9 @@ def _add_complete_sources(request: PassRequest, cells: np.ndarray, feature_total
 
 
 def _has_representable_variance(request: PassRequest) -> bool:
-    magnitudes = [max(-source.value.min_match, source.value.max_match) for source in request.compiled.sources]
+    magnitude = request.max_magnitude
     if request.unpredicted:
-        magnitudes.append((request.unpredicted[0]["extremes"] * [-1, 1]).max(initial=0))
-    magnitude = max([0, *magnitudes])
+        magnitude = (request.unpredicted[0]["extremes"] * [-1, 1]).max(initial=magnitude)
     return magnitude == 0 or _MIN_MAGNITUDE < magnitude < _MAX_MAGNITUDE
 
 

@@ -32,9 +32,7 @@ from draftmark.model.vectors import (
 
 # A staircase is a control's part of the prediction, as a function of its codes. Each pair has two steps, since the ends
 # of ranges make steps in pairs. A code above a step's limit gets its rise. A pair with _NO_LIMIT follows the last.
-_STEP_PAIR = np.dtype(
-    [("limit", np.uint64), ("other_limit", np.uint64), ("rise", np.float64), ("other_rise", np.float64)]
-)
+_STEP_PAIR = np.dtype([("limit", "u8"), ("other_limit", "u8"), ("rise", "f8"), ("other_rise", "f8")])
 _NO_LIMIT = np.uint64(2**64 - 1)
 _STEP_PAIR_BYTES = _STEP_PAIR.itemsize
 STAIRCASE_BYTES = _STEP_PAIR_BYTES * (MAX_STEP_COUNT // 2 + 1)
@@ -145,7 +143,7 @@ def _add_rises(staircase: int, codes: Vector, heights: Vector) -> Vector:
 def apply_filter(
     filters: Filters, column: Any, location: Location, staircase: int, heights: Vector
 ) -> tuple[Mask, Vector]:
-    """Return the rows that pass `column`, and `heights` plus their rises in the `staircase`, unless its address is 0."""
+    """Return the rows that pass `column`, and `heights` plus their rises in the `staircase`, if that is not 0."""
     _prefetch_codes(column.address, column.width, location)
     if column.width == 8:
         wide_codes = _load_wide_codes(column.address, location, np.uint64)

@@ -3,6 +3,7 @@
 A source is what a pass reads of one synopsis under one set of filters. A span is the address and length of an array.
 """
 
+import ctypes
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,10 +13,11 @@ from draftmark.model.estimation.filters import Filters
 from draftmark.model.estimation.packed_columns import Encoding
 from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.sample_order import SampleRuns
-from draftmark.model.estimation.store import StoredBins
+from draftmark.model.estimation.store import StoredBins, StoredSynopsis, StratumIndex
 from draftmark.model.estimation.stored_grids import TIER, StoredGrids
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_helper
+from draftmark.model.synopsis.parts import NO_BINS
 from draftmark.model.vectors import view_array
 from draftmark.sql.expressions import build_needs_exact_error
 
@@ -23,17 +25,25 @@ _SET_ARRAYS = {
     **dict(zip(StoredGrids._fields, (TIER, np.int64, np.float64), strict=True)),
     **dict(zip(SampleRuns._fields, (np.int64, np.uint32, np.uint32, np.uint8), strict=True)),
     **dict(zip(ScannedSample._fields[1:], (np.uint32, np.uint32, np.uint32, np.int64, np.uint8), strict=True)),
+    "stratum_codes": np.int32,
+    "indexed_strata": np.int32,
+    "index_starts": np.int32,
+    "stratum_row_counts": np.float64,
     "profile_times": np.int64,
     "profile_row_counts": np.float64,
     "used_levels": np.int64,
     "first_bin_counts": np.int64,  # By bin level, of the structure's first column.
 }
-_COLUMN_ARRAYS = {
-    **dict(zip(StoredBins._fields, (np.float64, np.int64, np.int64, np.int32, np.int64), strict=True)),
-    "code_map": np.int64,
-}
+_COLUMN_ARRAYS = dict(zip(StoredBins._fields, (np.float64, np.int64, np.int64, np.int32, np.int64), strict=True))
+_EMPTY_BUFFER = ctypes.c_char * 0
 SET = np.dtype(
-    [*((name, np.int64, 2) for name in _SET_ARRAYS), ("mean_size", np.float64), ("sample_rate", np.float64)], align=True
+    [
+        *((name, np.int64, 2) for name in _SET_ARRAYS),
+        ("mean_size", np.float64),
+        ("sample_rate", np.float64),
+        ("code_count", np.int64),
+    ],
+    align=True,
 )
 COLUMN = np.dtype(
     [
@@ -81,35 +91,66 @@ class Description(NamedTuple):
 
 
 def get_address(array: np.ndarray) -> int:
-    if not array.flags.c_contiguous:
-        raise ValueError(f"an array of shape {array.shape} and strides {array.strides} is not contiguous")
-    return array.ctypes.data
+    """`array` must be contiguous and writable. `array.ctypes` takes four times as long."""
+    return ctypes.addressof(_EMPTY_BUFFER.from_buffer(array.data))
 
 
 def _describe_arrays(
     dtype: np.dtype, item_types: dict[str, Any], arrays: tuple[np.ndarray, ...], *others: Any
 ) -> Description:
     arrays = tuple(map(np.ascontiguousarray, arrays, item_types.values()))
-    record = np.array([(*((get_address(array), len(array)) for array in arrays), *others)], dtype)
-    return Description(get_address(record), (record, *arrays))
+    record = np.array([(*((array.ctypes.data, len(array)) for array in arrays), *others)], dtype)
+    return Description(record.ctypes.data, (record, *arrays))
 
 
-def describe_set(view: TableView, index: int, columns: tuple[str, ...]) -> Description:
-    stored = view.synopses[index]
+def describe_set(stored: StoredSynopsis, columns: tuple[str, ...]) -> Description:
     stored_set, structure = stored.get_stored_set(columns), stored.synopsis.structure
     grids, (runs, *sample), levels = stored_set.grids, stored_set.sample, stored_set.grids.tiers["bin_level"]
     bin_counts = structure.columns[0].level_bins[:, -1] + np.int64(1) if structure.columns else np.zeros(0, np.int64)
-    arrays = *grids, *runs, *sample, *stored.time_profile, np.unique(levels[levels >= 0]), bin_counts
-    return _describe_arrays(SET, _SET_ARRAYS, arrays, stored.mean_size, stored.sample_rate)
+    strata, used_levels = (
+        (*stored_set.index, stored.stratum_row_counts[columns]),
+        sorted(set(levels.tolist()) - {NO_BINS}),
+    )
+    arrays = *grids, *runs, *sample, *strata, *stored.time_profile, np.array(used_levels), bin_counts
+    code_count = stored_set.index.starts.shape[1] - 1
+    return _describe_arrays(SET, _SET_ARRAYS, arrays, stored.mean_size, stored.sample_rate, code_count)
 
 
-def describe_filtered_column(view: TableView, index: int, name: str) -> Description:
-    stored, is_category = view.synopses[index], view.is_category(name)
+def describe_filtered_column(stored: StoredSynopsis, name: str) -> Description:
     if (column := stored.rows.columns.get(name)) is None:
         raise build_needs_exact_error(f'the models do not have the values of column "{name}"')
-    code_map = view.get_dictionary(name).code_maps[index] if is_category else np.empty(0, np.int64)
-    layout = get_address(column.codes), column.codes.itemsize, not is_category or (name,) in stored.stratum_sets
-    return _describe_arrays(COLUMN, _COLUMN_ARRAYS, (*stored.bins[name], code_map), *column.encoding, *layout)
+    is_listed = name not in stored.synopsis.dictionaries or (name,) in stored.stratum_sets
+    layout = column.codes.ctypes.data, column.codes.itemsize, is_listed
+    return _describe_arrays(COLUMN, _COLUMN_ARRAYS, stored.bins[name], *column.encoding, *layout)
+
+
+def describe_code_maps(view: TableView, name: str) -> Description:
+    """Describe a category for `get_code_maps`."""
+    _, code_maps, own_codes = view.get_dictionary(name)
+    spans = [
+        (get_address(code_map), len(code_map) * (name in stored.column_names), get_address(inverse), len(inverse))
+        for stored, code_map, inverse in zip(view.synopses, code_maps, own_codes, strict=True)
+    ]
+    return Description(get_address(table := np.array(spans, np.int64)), (table,))
+
+
+@compile_helper
+def get_code_maps(address: int, synopsis_index: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the synopsis's items of `Dictionary.code_maps`, which is empty if it lacks the column, and `own_codes`."""
+    spans = view_array(address, np.int64, (synopsis_index + 1, 4))[synopsis_index]
+    return view_array(spans[0], np.int64, (spans[1],)), view_array(spans[2], np.int32, (spans[3],))
+
+
+@compile_helper
+def get_stratum_index(spans: Any) -> tuple[StratumIndex, np.ndarray]:
+    """Also return the strata's row counts. `spans` is a SET."""
+    shape = spans.stratum_codes[1], spans.stratum_row_counts[1]
+    index = StratumIndex(
+        view_array(spans.stratum_codes[0], np.int32, shape),
+        view_array(spans.indexed_strata[0], np.int32, shape),
+        view_array(spans.index_starts[0], np.int32, (shape[0], spans.code_count + 1)),
+    )
+    return index, view_array(spans.stratum_row_counts[0], np.float64, shape[1:])
 
 
 @compile_helper

@@ -5,27 +5,21 @@ from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 
-from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.compiled_sources import Source, compile_sources
 from draftmark.model.estimation.computed_columns import ComputedColumns
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
 from draftmark.model.estimation.operands import check_overflow, describe_operand, find_rounded_strata, guess_moments
-from draftmark.model.estimation.packed_columns import Encoding, PackedColumn
 from draftmark.model.estimation.passes import PassRequest
 from draftmark.model.estimation.sampled_rows import Operand, require_columns
+from draftmark.model.estimation.source_table import get_address
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.sql.aggregation import RowExpression
 
 
 def has_bins(stored: StoredSynopsis, name: str) -> bool:
     return name in stored.bins and len(stored.bins[name].level_bins) > 0
-
-
-def _bind_column(value: ValueColumn, column: PackedColumn) -> ValueColumn:
-    scale = 1 / column.encoding.divisor if column.encoding.divisor else 0.0
-    return ValueColumn(column.codes.ctypes.data, column.codes.itemsize, column.encoding.offset, scale, *value[4:])
 
 
 def _list_parts(grouping: Grouping, choice: StratumChoice, conditions: Conditions) -> Iterator[tuple[int, Conditions]]:
@@ -60,32 +54,30 @@ def _list_sources(
     conditions: Conditions,
     operand: Operand,
     computed: ComputedColumns | None,
-) -> Iterator[Source]:
-    """Yield a source for each part."""
-    view, index = grouping.view, choice.synopsis_index
-    stored, expression = view.synopses[index], operand if isinstance(operand, RowExpression) else None
-    value, column = None, None
-    if isinstance(operand, str) and (column := stored.rows.columns.get(operand)) is None:
-        require_columns(stored, [operand])
-        column = PackedColumn(np.zeros(len(stored.rows.ranks), np.uint8), Encoding(0, 0, False, 1.0))
-    remainder = computed.remainder if computed and conditions.remainder else None
-    is_rounded = view.get_shared(find_rounded_strata, index, choice.columns, operand) if column else None
-    if is_rounded is not None and _has_whole_strata(grouping, choice, conditions):
-        is_rounded = None
-    for offset, own_conditions in _list_parts(grouping, choice, conditions):
+) -> list[Source]:
+    """Return a source for each part."""
+    view, index, columns = grouping.view, choice.synopsis_index, choice.columns
+    stored, is_rounded, null_codes, value, sources = view.synopses[index], None, None, None, list[Source]()
+    if isinstance(operand, str):
+        if operand not in stored.rows.columns:
+            require_columns(stored, [operand])
+            null_codes = np.zeros(len(stored.rows.ranks), np.uint8)
+        is_rounded = view.get_shared(find_rounded_strata, index, columns, operand)
+        if is_rounded is not None and _has_whole_strata(grouping, choice, conditions):
+            is_rounded = None
+    extras = (computed.remainder if conditions.remainder else None, computed.fill_buffers) if computed else (None, None)
+    for offset, own_conditions in _list_parts(grouping, choice, conditions) if choice.open_axes else [(0, conditions)]:
         strata, groups = grouping.select_strata(choice, offset)
         if not len(strata):
             continue
-        if computed and expression:
-            value = value or computed.bind_value(describe_operand(view, index, conditions, expression))
+        if computed and isinstance(operand, RowExpression):
+            value = value or computed.bind_value(describe_operand(view, index, conditions, operand))
         else:
             value = describe_operand(view, index, own_conditions, operand)
-            value = _bind_column(value, column) if column else value
-        fill_buffers = computed.fill_buffers if computed else None
-        source = Source(
-            index, stored, choice.columns, strata, groups, own_conditions, value, column, remainder, fill_buffers
-        )
-        yield from [source] if is_rounded is None else _omit_rounded_sums(source, is_rounded[strata])
+            value = value if null_codes is None else value._replace(address=get_address(null_codes))
+        source = Source(index, stored, columns, strata, groups, own_conditions, value, null_codes, *extras)
+        sources += [source] if is_rounded is None else _omit_rounded_sums(source, is_rounded[strata])
+    return sources
 
 
 def prepare_pass(
@@ -97,10 +89,12 @@ def prepare_pass(
 ) -> PassRequest:
     """Each part of `choices` becomes a filter."""
     view, open_names = grouping.view, [axis.name for choice in choices for axis in choice.open_axes]
-    names = list(dict.fromkeys([*open_names, *conditions.numbers, *conditions.code_masks]))
-    controlled = [
-        n for n in names if any(has_bins(view.synopses[c.synopsis_index], n) and n not in c.columns for c in choices)
-    ]
+    names, controlled = list(dict.fromkeys([*open_names, *conditions.numbers, *conditions.code_masks])), []
+    for name in names:
+        for choice in choices:
+            if name not in choice.columns and has_bins(view.synopses[choice.synopsis_index], name):
+                controlled.append(name)
+                break
     names, control_count = list(dict.fromkeys(controlled + names)), min(len(controlled), MAX_CONTROL_COUNT)
     all_computed, parts = dict[int, ComputedColumns](), list[Source]()
     expression = operand if isinstance(operand, RowExpression) else None
@@ -109,17 +103,16 @@ def prepare_pass(
             all_computed[choice.synopsis_index] = ComputedColumns(view, choice, conditions, expression)
         parts += _list_sources(grouping, choice, conditions, operand, all_computed.get(choice.synopsis_index))
     sources = (compiled := compile_sources(view, parts, names, control_count)).sources
-    for source in sources:
-        check_overflow(view, source.value)
+    low, high, magnitude = np.inf, -np.inf, 0.0
+    for value in [source.value for source in sources if operand]:
+        low, high = min(low, value.min_match), max(high, value.max_match)
+        magnitude = max(magnitude, -value.minimum, value.maximum)
+    check_overflow(view, magnitude)
     moments = view.get_shared(guess_moments, operand) if isinstance(operand, str) else (0.0, 0.0)
     if expression and sources:
         index = max((source.synopsis_index for source in sources), key=lambda index: view.synopses[index].row_count)
         moments = all_computed[index].moments
     # The table's mean may be far from every value that passes.
-    low, high = (
-        min([np.inf, *(s.value.min_match for s in sources)]),
-        max([-np.inf, *(s.value.max_match for s in sources)]),
-    )
     moments = (min(max(moments[0], low), high), min(moments[1], max(-low, high))) if low <= high else moments
     return PassRequest(
         compiled,
@@ -129,4 +122,5 @@ def prepare_pass(
         np.array(sorted(targets), np.int64),
         bool(operand),
         *moments,
+        max(-low, high, 0.0),
     )

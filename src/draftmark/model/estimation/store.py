@@ -1,8 +1,10 @@
 """A synopsis in the layout that queries read."""
 
 import copy
+import functools
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -14,8 +16,35 @@ from draftmark.model.estimation.stored_grids import StoredGrids, compute_row_off
 from draftmark.model.synopsis.parts import ColumnSummary, Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.schema import TableSchema
+from draftmark.sorting import sort_by_key
 
 _MIN_PART_ROW_COUNT = 2.0**-6  # It must not vanish in a cumulative sum, since a part without rows has no groups.
+
+_Result = TypeVar("_Result")
+
+
+class SharedResults:
+    """Caches the results of functions of an immutable object."""
+
+    @functools.cached_property
+    def _shared(self) -> dict[tuple[Any, ...], Any]:
+        return {}
+
+    def get_shared(self, compute: Callable[..., _Result], *arguments: Hashable) -> _Result:
+        """Return `compute(self, *arguments)`, which all queries share and must not modify."""
+        try:
+            return self._shared[compute, arguments]  # type: ignore[no-any-return]
+        except KeyError:
+            pass
+        return self._shared.setdefault((compute, arguments), compute(self, *arguments))  # type: ignore[no-any-return]
+
+
+class StratumIndex(NamedTuple):
+    """Finds the strata of a set by the code of either column."""
+
+    codes: np.ndarray  # int32 [column, stratum]
+    strata: np.ndarray  # int32 [column, position], by code.
+    starts: np.ndarray  # int32 [column, code]: its first position.
 
 
 class StoredBins(NamedTuple):
@@ -33,10 +62,11 @@ class StoredSet:
     grids: StoredGrids
     sample: ScannedSample
     rows: SampleRows
+    index: StratumIndex
 
 
 @dataclass(init=False, repr=False, eq=False)
-class StoredSynopsis:
+class StoredSynopsis(SharedResults):
     """Immutable. The synopsis must have rows. `model.container` stores exactly these fields, for gateways to map."""
 
     synopsis: Synopsis  # Without its stratum sets and sampled rows.
@@ -71,7 +101,9 @@ class StoredSynopsis:
         self.mean_size = max(1.0, self.sample_rate / FRACTIONS[self.level])
         self.rows, samples = lay_out_sample(synopsis, self.stratum_codes, self.stratum_row_counts)
         self.stratum_sets = {
-            columns: StoredSet(store_grids(synopsis, each, self.time_range), samples[columns], self.rows)
+            columns: StoredSet(
+                store_grids(synopsis, each, self.time_range), samples[columns], self.rows, self._index_strata(columns)
+            )
             for columns, each in stratum_sets.items()
         }
         # The arrays of `synopsis` may be views of one buffer, which any of them would keep alive.
@@ -83,6 +115,14 @@ class StoredSynopsis:
             summaries=copy.deepcopy(synopsis.summaries),
             sample=Sample(self.level, {}, np.empty(0, np.uint8), np.empty(0, np.uint8)),
         )
+
+    def _index_strata(self, columns: tuple[str, ...]) -> StratumIndex:
+        codes = self.stratum_codes[columns]
+        code_count = max((len(self.synopsis.dictionaries[name]) for name in columns), default=0)
+        index = StratumIndex(codes, np.empty(codes.shape, np.int32), np.empty((len(codes), code_count + 1), np.int32))
+        for position, own_codes in enumerate(codes):
+            index.strata[position], index.starts[position] = sort_by_key(own_codes.astype(np.int64), code_count)
+        return index
 
     def _find_time_range(self) -> tuple[int, int]:
         if not self.schema.time_column:
@@ -132,8 +172,10 @@ class StoredSynopsis:
 
     def measure_resident_bytes(self) -> int:
         arrays = [*self.stratum_sets[()].sample[1:], *(column.codes for column in self.rows.columns.values())]
-        arrays += (array for each in self.stratum_sets.values() for array in (*each.grids, *each.sample.runs))
-        arrays += (*self.stratum_codes.values(), *self.stratum_row_counts.values())
+        arrays += (
+            array for each in self.stratum_sets.values() for array in (*each.grids, *each.sample.runs, *each.index)
+        )
+        arrays += self.stratum_row_counts.values()
         return sum(each.nbytes for each in self.synopsis.dictionaries.values()) + sum(array.nbytes for array in arrays)
 
 

@@ -1,20 +1,18 @@
 """The synopses of one table, with common codes for the values of their categories."""
 
-from collections.abc import Callable, Hashable, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.estimation.store import SharedResults, StoredSynopsis
 from draftmark.scan.predicates import collect_columns, collect_input_columns
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.expressions import build_needs_exact_error
 from draftmark.storage_types import ARROW_TYPES, StorageType
-
-_Result = TypeVar("_Result")
 
 
 def collect_all_columns(aggregation: Aggregation) -> set[str]:
@@ -26,18 +24,23 @@ class Dictionary(NamedTuple):
 
     values: pa.Array
     code_maps: list[np.ndarray]
+    own_codes: np.ndarray  # int32 [synopsis, index in `values`]: the inverse, or -1.
 
 
 def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_type: pa.DataType) -> Dictionary:
-    values, code_maps = pa.nulls(1, value_type), []
-    for stored in synopses:
+    """The order is that of the newest synopsis, so that the strata of most synopses visit the cells in sequence."""
+    values, code_maps = pa.nulls(1, value_type), list[np.ndarray]()
+    for stored in reversed(synopses):
         own_values = stored.synopsis.dictionaries.get(name, values[:1])
         codes = pc.index_in(own_values, values).fill_null(-1).to_numpy().astype(np.int64)
         new_indices = np.flatnonzero(codes < 0)
         codes[new_indices] = len(values) + np.arange(len(new_indices))
         values = pa.concat_arrays([values, own_values.take(new_indices)])
-        code_maps.append(codes)
-    return Dictionary(values, code_maps)
+        code_maps.insert(0, codes)
+    own_codes = np.full((len(synopses), len(values)), -1, np.int32)
+    for row, codes in zip(own_codes, code_maps, strict=True):
+        row[codes] = np.arange(len(codes))
+    return Dictionary(values, code_maps, own_codes)
 
 
 def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, Dictionary]:
@@ -51,7 +54,11 @@ def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, D
     return {name: _unite_dictionaries(synopses, name, value_type) for name, value_type in value_types.items()}
 
 
-class TableView:
+def _is_category(view: "TableView", name: str) -> bool:
+    return name in view.schema.group_columns or view.schema.get_column(name).storage_type is StorageType.TEXT
+
+
+class TableView(SharedResults):
     def __init__(
         self,
         schema: TableSchema,
@@ -69,14 +76,7 @@ class TableView:
             }
             names = stored.column_names & (set(stored.schema.group_columns) ^ set(schema.group_columns))
             self._regrouped_columns |= {n for n in names if schema.get_column(n).storage_type is not StorageType.TEXT}
-        self._shared: dict[tuple[Any, ...], Any] = {}
         self._dictionaries = dict(dictionaries or {})
-
-    def get_shared(self, compute: Callable[..., _Result], *arguments: Hashable) -> _Result:
-        """Return `compute(self, *arguments)`, which all queries of the view share and must not modify."""
-        if (key := (compute, *arguments)) not in self._shared:
-            self._shared.setdefault(key, compute(self, *arguments))
-        return self._shared[key]  # type: ignore[no-any-return]
 
     def get_dictionary(self, name: str) -> Dictionary:
         if name not in self._dictionaries:
@@ -86,7 +86,7 @@ class TableView:
         return self._dictionaries[name]
 
     def is_category(self, name: str) -> bool:
-        return name in self.schema.group_columns or self.schema.get_column(name).storage_type is StorageType.TEXT
+        return self.get_shared(_is_category, name)
 
     def check_columns(self, aggregation: Aggregation) -> None:
         """Refuse the numbers that are categories in some synopses only."""
