@@ -4,6 +4,8 @@ Vectors support arithmetic, bitwise and comparison operators, min, max, abs and 
 to the type of the lanes. A comparison gives a mask, which is a vector of booleans. No load or store checks bounds.
 """
 
+import ctypes
+import itertools
 import math
 import operator
 from collections.abc import Callable
@@ -29,6 +31,7 @@ Vector = Any
 Mask = Any
 
 _CACHE_LINE_BYTES = 64
+_EMPTY_BUFFER = ctypes.c_char * 0
 compile_intrinsic: Any = intrinsic
 _SCALAR_TYPES = types.Float, types.Integer, types.Boolean
 _INT32, _INT64, _MASK_BITS = ir.IntType(32), ir.IntType(64), ir.IntType(LANE_COUNT)
@@ -346,6 +349,34 @@ def add_lane_sums(typing_context: Any, address: Any, vectors: Any) -> Any:
     return types.void(types.int64, types.UniTuple(_DOUBLES, len(vectors))), generate_code
 
 
+@compile_intrinsic
+def transpose_vectors(typing_context: Any, source: Any, target: Any, target_stride: Any) -> Any:
+    """Write lane i of the LANE_COUNT float64 vectors at `source` as a vector at `target` + i * `target_stride`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        width = LANE_COUNT // 2  # Blocks of this size fit the registers.
+        source, target, stride = arguments
+        pointer_type = ir.VectorType(ir.DoubleType(), width).as_pointer()
+        for first_row, first_lane in itertools.product((0, width), repeat=2):
+            offsets = (_INT64((first_row + row) * VECTOR_BYTES + 8 * first_lane) for row in range(width))
+            rows = [
+                builder.load(builder.inttoptr(builder.add(source, each), pointer_type), align=8) for each in offsets
+            ]
+            for distance in (1, 2, 4):
+                lanes = [lane + (width - distance) * bool(lane & distance) for lane in range(width)]
+                rows = [
+                    _shuffle(
+                        builder, rows[row & ~distance], rows[row | distance], [i + (row & distance) for i in lanes]
+                    )
+                    for row in range(width)
+                ]
+            for lane, row in enumerate(rows, first_lane):
+                address = builder.add(builder.add(target, _INT64(8 * first_row)), builder.mul(stride, _INT64(lane)))
+                builder.store(row, builder.inttoptr(address, pointer_type), align=8)
+
+    return types.void(types.int64, types.int64, types.int64), generate_code
+
+
 @compile_helper
 def prefetch_range(doubles: np.ndarray, first: int, stop: int) -> None:
     """Start loading the items of a float64 array from the flat index `first` to below `stop`."""
@@ -355,8 +386,19 @@ def prefetch_range(doubles: np.ndarray, first: int, stop: int) -> None:
     prefetch_item(doubles, stop - 1)
 
 
+def get_address(array: np.ndarray) -> int:
+    """`array` must be contiguous and writable. `array.ctypes` takes four times as long."""
+    return ctypes.addressof(_EMPTY_BUFFER.from_buffer(array.data))
+
+
+def allocate_lines(length: int, dtype: np.dtype) -> np.ndarray:
+    """Return uninitialized items that start at a cache line."""
+    memory = np.empty(length * dtype.itemsize + _CACHE_LINE_BYTES, np.uint8)
+    return np.ndarray(length, dtype, memory, -get_address(memory) % _CACHE_LINE_BYTES)
+
+
 def allocate_aligned(shape: tuple[int, ...], dtype: Any = np.float64) -> np.ndarray:
     """Return zeros that start at a cache line, so that no vector of them spans two."""
     size_bytes = math.prod(shape) * np.dtype(dtype).itemsize
     memory = np.zeros(size_bytes + _CACHE_LINE_BYTES, np.uint8)
-    return np.ndarray(shape, dtype, memory, -memory.__array_interface__["data"][0] % _CACHE_LINE_BYTES)
+    return np.ndarray(shape, dtype, memory, -get_address(memory) % _CACHE_LINE_BYTES)

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from draftmark.model.estimation.cell_state import HIGH, LOW, VALUES
-from draftmark.model.estimation.intervals import VARIANCE
-from draftmark.model.estimation.passes import PassResult
+from draftmark.model.estimation.cell_state import HIGH, LOW, ROWS, VALUES
+from draftmark.model.estimation.intervals import CENTER, VARIANCE
+from draftmark.model.estimation.unread_cells import CellResults
 from draftmark.model.jit import compile_kernel
 from draftmark.sql.aggregation import GroupEstimates, Interval
 from draftmark.sql.evaluation.frames import concatenate_intervals, concatenate_masks
@@ -26,7 +26,7 @@ def _wrap_values(values: np.ndarray, is_valid: np.ndarray | None = None) -> pa.A
 
 @compile_kernel
 def take_target(results: np.ndarray, listed: np.ndarray, target: int) -> np.ndarray:
-    """Return [(estimate, low, high), group] of `PassResult.results`."""
+    """Return [(estimate, low, high), group] of `CellResults.intervals`."""
     values = np.empty((VARIANCE, len(listed)))
     for group, cell in enumerate(listed):
         for field in range(VARIANCE):
@@ -49,73 +49,108 @@ def _round_to_integers(values: np.ndarray) -> float:
 
 
 @compile_kernel
-def _take_count_limits(cells: np.ndarray, residuals: np.ndarray, listed: np.ndarray, target: int) -> np.ndarray:
-    limits = np.empty((2, len(listed)))
-    for group, cell in enumerate(listed):
-        limits[LOW, group] = max(cells[cell].limits[target, LOW], residuals[cell].matches[target])
-        limits[HIGH, group] = cells[cell].limits[target, HIGH]
-    return limits
+def list_groups(count_limits: np.ndarray, target: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the cells whose count of `target` can be positive, and whether each may have no row."""
+    listed, may_be_empty, count = np.empty(len(count_limits), np.int64), np.empty(len(count_limits), np.bool_), 0
+    for cell, limits in enumerate(count_limits):
+        listed[np.uint64(count)], may_be_empty[np.uint64(count)] = cell, limits[ROWS, LOW] == 0
+        count += limits[np.uint64(target), HIGH] != 0
+    return listed[:count], may_be_empty[:count]
 
 
-def get_count_limits(result: PassResult, listed: np.ndarray, target: int) -> np.ndarray:
-    """Return hard limits [(LOW, HIGH), group] of ROWS or VALUES."""
-    return _take_count_limits(result.cells, result.residuals, listed, target)
+def _get_count_limits(result: CellResults, listed: np.ndarray, target: int) -> np.ndarray:
+    return result.count_limits[listed, target].T
 
 
-def get_limits(result: PassResult, listed: np.ndarray, function: str, target: int) -> np.ndarray:
+def get_limits(result: CellResults, listed: np.ndarray, function: str, target: int) -> np.ndarray:
     """Return hard limits of a count of `target`, or of a value if there is one. Rounded sums prove nothing."""
-    extremes = result.cells["extremes"][listed].T
+    extremes = result.extremes[listed].T
     if function != "sum":
-        return get_count_limits(result, listed, target) if function == "count" else extremes
-    factors = get_count_limits(result, listed, VALUES).clip(1)
+        return _get_count_limits(result, listed, target) if function == "count" else extremes
+    factors = _get_count_limits(result, listed, VALUES).clip(1)
     with np.errstate(all="ignore"):
         return np.array([(extremes[LOW] * factors).min(0), (extremes[HIGH] * factors).max(0)])
 
 
-def build_count(result: PassResult, listed: np.ndarray, target: int, may_be_empty: np.ndarray | None) -> Interval:
-    """The lower bound is 0 unless a row is certain, which SQL reads as a proof."""
-    values = take_target(result.results, listed, target)
+@compile_kernel
+def _take_counts(result: CellResults, listed: np.ndarray, target: int) -> np.ndarray:
+    values = take_target(result.intervals, listed, target)
     _round_to_integers(values)
-    may_be_zero = get_count_limits(result, listed, target)[LOW] == 0
-    values[1, may_be_zero if may_be_empty is None else may_be_zero | may_be_empty] = 0
-    return Interval(*map(_wrap_values, values.astype(np.int64)))
+    for group, cell in enumerate(listed):
+        if result.count_limits[cell, target, LOW] == 0:
+            values[1, group] = 0
+    return values.astype(np.int64)
+
+
+def build_count(result: CellResults, listed: np.ndarray, target: int, may_be_empty: np.ndarray | None) -> Interval:
+    """The lower bound is 0 unless a row is certain, which SQL reads as a proof."""
+    estimates, lows, highs = _take_counts(result, listed, target)
+    if may_be_empty is not None:
+        lows *= ~may_be_empty
+    return Interval(_wrap_values(estimates), _wrap_values(lows), _wrap_values(highs))
+
+
+@compile_kernel
+def _mark_values(result: CellResults, listed: np.ndarray, min_count: int, values: np.ndarray) -> tuple:
+    """Return whether each group can have `min_count` values, and whether it then can also have fewer.
+
+    Set the `values` of the others to 0. Also return the sum of each mask, and the largest magnitude.
+    """
+    has_bounds, may_be_null, magnitude = np.empty(len(listed), np.bool_), np.empty(len(listed), np.bool_), 0.0
+    for group, cell in enumerate(listed):
+        has_bounds[group] = result.count_limits[cell, VALUES, HIGH] >= min_count
+        may_be_null[group] = has_bounds[group] & (result.count_limits[cell, VALUES, LOW] < min_count)
+        if has_bounds[group]:
+            extremes = result.extremes[cell]
+            magnitude = max(magnitude, -extremes[LOW], extremes[HIGH], -values[1, group], values[2, group])
+        else:
+            values[:, group] = 0
+    return has_bounds, may_be_null, has_bounds.sum(), may_be_null.sum(), magnitude
 
 
 def _allow_for_rounding(values: np.ndarray, extremes: np.ndarray, term_counts: np.ndarray | int) -> None:
     """Widen the bounds where float64 cannot hold an integer result, or its terms."""
-    if max(-extremes.min(initial=0), np.abs(values).max(initial=0), extremes.max(initial=0)) < _MAX_EXACT_INTEGER:
-        return
     magnitudes = np.abs(extremes).max(1)
     magnitudes = np.where(magnitudes >= _MAX_EXACT_INTEGER, magnitudes * term_counts, np.abs(values[1:]))
     values[1:] += np.where(magnitudes >= _MAX_EXACT_INTEGER, magnitudes, 0) * [[-_ROUNDING_SHARE], [_ROUNDING_SHARE]]
 
 
+@compile_kernel
+def _guess_values(intervals: np.ndarray, listed: np.ndarray, is_doubtful: np.ndarray) -> np.ndarray:
+    """Return whether each group probably has a value."""
+    has_value = ~is_doubtful
+    for group, cell in enumerate(listed):
+        if is_doubtful[group]:
+            row_count, value_count = intervals[cell, ROWS, CENTER], intervals[cell, VALUES, CENTER]
+            has_value[group] = value_count >= min(_MIN_VALUE_SHARE * max(row_count, 1), 0.5)
+    return has_value
+
+
 def build_value(
-    result: PassResult, listed: np.ndarray, values: np.ndarray, function: str, is_integer: bool, is_never_null: bool
+    result: CellResults, listed: np.ndarray, values: np.ndarray, function: str, is_integer: bool, is_never_null: bool
 ) -> Interval:
     """`values` is [(estimate, low, high), group]. With `is_never_null`, a group that has a row also has a value."""
-    limits, min_count = get_count_limits(result, listed, VALUES), 1 + (function == "stddev")
-    has_estimate = has_bounds = limits[HIGH] >= min_count
-    values[:, ~has_bounds] = 0
-    if is_integer:
-        extremes = np.where(has_bounds[:, None], result.cells["extremes"][listed], 0)
-        _allow_for_rounding(values, extremes, limits[HIGH] if function == "sum" else 1)
+    min_count = 1 + (function == "stddev")
+    has_bounds, may_be_null, bounded_count, nullable_count, magnitude = _mark_values(result, listed, min_count, values)
+    has_estimate, is_all_valid = has_bounds, bounded_count == len(listed)
+    if is_integer and magnitude >= _MAX_EXACT_INTEGER:
+        extremes = np.where(has_bounds[:, None], result.extremes[listed], 0)
+        _allow_for_rounding(values, extremes, result.count_limits[listed, VALUES, HIGH] if function == "sum" else 1)
         values = values.clip(0) if function == "stddev" else values
     if is_integer and function in ("sum", "min", "max") and _round_to_integers(values) < 2.0**63:
         values = values.astype(np.int64)
     _, low, high = values
-    may_be_null = None if is_never_null and min_count == 1 else has_bounds & (limits[LOW] < min_count)
-    if may_be_null is not None:
+    if is_never_null and min_count == 1:
+        may_be_null = None
+    elif nullable_count:
         # A sum is NULL only where it would otherwise look like an exact number.
         is_doubtful = may_be_null & (low == high) if function == "sum" else may_be_null
         if is_doubtful.any():
-            row_counts, value_counts = result.results[listed, : VALUES + 1, 0].T
-            has_estimate = has_bounds & (
-                ~is_doubtful | (value_counts >= np.minimum(_MIN_VALUE_SHARE * np.maximum(row_counts, 1), 0.5))
-            )
+            has_estimate = has_bounds & _guess_values(result.intervals, listed, is_doubtful)
             if function != "sum":
                 has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
-    masks = (None,) * 3 if has_estimate.all() and has_bounds.all() else (has_estimate, has_bounds, has_bounds)
+            is_all_valid = has_estimate.all() and has_bounds.all()
+    masks = (None,) * 3 if is_all_valid else (has_estimate, has_bounds, has_bounds)
     return Interval(*map(_wrap_values, values, masks), may_be_null=may_be_null)  # type: ignore[misc]
 
 

@@ -15,6 +15,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.vectors import allocate_lines
+
 ROWS, VALUES, SUM = range(3)  # The targets.
 NOISE, UNSUMMED = 3, 4  # Further totals of a feature: the variance of rounding, and the rows of tiers without sums.
 LOW, HIGH = range(2)
@@ -25,18 +28,21 @@ SKIPPED = -1  # As the level of a cell whose sample is not read.
 # A cell's outline needs no sampled row. It has limits on the totals of any subset of its rows, and the models' totals.
 MAX_ROWS, MAX_SUM, MODEL_ROWS, MODEL_SUM, OUTLINE_FIELD_COUNT = range(5)
 
+# It has the size of two vectors, which `integration` adds to it.
 CELL = np.dtype(
     [
         ("resolved", np.float64, 4),  # By target, and NOISE.
         ("model", np.float64, 5),  # The unresolved slices' totals if time and the filters are independent.
         ("limits", np.float64, (3, 2)),  # [target, (LOW, HIGH)] of all slices.
+        ("rounding", np.float64),  # A bound on the float64 error of the sum.
         ("extremes", np.float64, 2),  # Limits of the value in the matching rows.
         ("scanned_extremes", np.float64, 2),  # The same in all rows of the unresolved slices.
-        ("rounding", np.float64),  # A bound on the float64 error of the sum.
         ("range_rows", np.float64),  # The unresolved slices' estimated rows in the time range.
         ("demand", np.float64),  # Their sampled rows to read, divided by the threshold, while it is low.
         ("supply", np.float64),  # Their sampled rows to read at level 0.
+        ("first_totals", np.float64, 5),  # Their totals of feature 0, which most cells have alone.
         ("feature_count", np.int64),  # The most that any of them has. The cell's other coefficients and totals are 0.
+        ("padding", np.float64, 3),
     ]
 )
 # The sums over the sampled rows of the unresolved slices. A row's weight is w, and its residual is e.
@@ -97,8 +103,15 @@ _EMPTY_CELL = np.zeros(1, CELL)
 _EMPTY_CELL["extremes"] = _EMPTY_CELL["scanned_extremes"] = np.inf, -np.inf
 
 
+@compile_hot_kernel
+def _clear_cells(cells: np.ndarray) -> None:
+    for index in range(len(cells)):
+        cells[index] = _EMPTY_CELL[0]
+
+
 def create_cells(cell_count: int) -> np.ndarray:
-    return _EMPTY_CELL.repeat(cell_count)
+    _clear_cells(cells := allocate_lines(cell_count, CELL))
+    return cells
 
 
 def add_cells(cells: np.ndarray, others: np.ndarray) -> None:

@@ -25,7 +25,6 @@ from draftmark.model.estimation.source_table import (
     describe_code_maps,
     describe_filtered_column,
     describe_set,
-    get_address,
     get_bins,
     get_code_maps,
     get_set,
@@ -33,7 +32,7 @@ from draftmark.model.estimation.source_table import (
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
-from draftmark.model.vectors import GATHER_PADDING_BYTES, view_array
+from draftmark.model.vectors import GATHER_PADDING_BYTES, get_address, view_array
 
 PASSING_STATE = 2  # In `RemainderFilter.states`.
 

@@ -3,12 +3,13 @@
 import numpy as np
 
 from draftmark.model.estimation.allocation import Effort
-from draftmark.model.estimation.cell_state import HIGH, LOW, SUM, VALUES
+from draftmark.model.estimation.cell_state import HIGH, LOW, VALUES
 from draftmark.model.estimation.compiled_sources import NO_SOURCES
 from draftmark.model.estimation.intervals import MEAN, VARIANCE, solve_distance
-from draftmark.model.estimation.passes import PassRequest, PassResult, run_pass
+from draftmark.model.estimation.passes import PassRequest, run_pass
 from draftmark.model.estimation.scattered_rows import MatchedRows, sum_rows
 from draftmark.model.estimation.time_windows import TimeRanges
+from draftmark.model.estimation.unread_cells import CellResults
 from draftmark.model.jit import compile_kernel
 from draftmark.sorting import sort_by_key
 from draftmark.sql.aggregation import Measure
@@ -76,10 +77,10 @@ def _bound_percentiles(
 
 
 def _bound_deviations(
-    rows: MatchedRows, extremes: np.ndarray, is_complete: np.ndarray, result: PassResult, quantile: float
+    rows: MatchedRows, extremes: np.ndarray, is_complete: np.ndarray, result: CellResults, quantile: float
 ) -> np.ndarray:
     """The variance is the mean square of the distances from the sampled mean, less the square of that mean's error."""
-    count_limits, cell_count = result.cells["limits"][:, :SUM].copy(), len(extremes)
+    count_limits, cell_count = result.count_limits, len(extremes)
     origins = extremes.mean(1)  # The mean of large values would be rounded by more than they deviate.
     origins[rows.cells] = rows.values
     offsets, weight_sums = rows.values - origins.take(rows.cells), np.bincount(rows.cells, rows.weights, cell_count)
@@ -95,8 +96,8 @@ def _bound_deviations(
     )
     unpredicted = sum_rows(squares, count_limits, np.outer(distances**2, [0, 1]))
     request = PassRequest(NO_SOURCES, _NO_RANGES, cell_count, 0, np.empty(0, np.int64), True, unpredicted=unpredicted)
-    variances = run_pass(request, quantile, Effort()).results[:, MEAN, :VARIANCE].T
-    errors = np.abs(result.results[:, MEAN, 1:VARIANCE] - means[:, None]).max(1) ** 2 * ~is_complete
+    variances = run_pass(request, quantile, Effort()).cells.intervals[:, MEAN, :VARIANCE].T
+    errors = np.abs(result.intervals[:, MEAN, 1:VARIANCE] - means[:, None]).max(1) ** 2 * ~is_complete
     counts = np.array([weight_sums, count_limits[:, VALUES, HIGH], count_limits[:, VALUES, LOW]])
     counts = np.maximum(counts, np.bincount(rows.cells, minlength=cell_count)).clip(2)
     deviations = np.sqrt((variances + np.outer([0, -1, 1], errors)).clip(0) * counts / (counts - 1))
@@ -107,10 +108,10 @@ def _bound_deviations(
 
 @np.errstate(all="ignore")  # The cells without values have infinite extremes.
 def bound_distribution(
-    measure: Measure, rows: MatchedRows, extremes: np.ndarray, result: PassResult, quantile: float
+    measure: Measure, rows: MatchedRows, extremes: np.ndarray, result: CellResults, quantile: float
 ) -> np.ndarray:
     """`rows` have no NULL. `result` is of a pass with the same conditions and operand."""
-    is_complete = np.bincount(rows.cells, minlength=len(extremes)) >= result.cells["limits"][:, VALUES, HIGH]
+    is_complete = np.bincount(rows.cells, minlength=len(extremes)) >= result.count_limits[:, VALUES, HIGH]
     if measure.function in ("min", "max"):
         return _bound_extremes(rows, extremes, is_complete, int(measure.function == "max"))
     rows = rows._replace(weights=np.where(is_complete.take(rows.cells), 1, rows.weights))

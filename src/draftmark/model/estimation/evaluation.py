@@ -11,7 +11,7 @@ from draftmark.model.estimation import answers
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking
 from draftmark.model.estimation.attained_extremes import narrow_extremes
 from draftmark.model.estimation.axes import convert_from_ordinals, list_occupied_bins
-from draftmark.model.estimation.cell_state import HIGH, LOW, ROWS, SUM, VALUES
+from draftmark.model.estimation.cell_state import ROWS, SUM, VALUES
 from draftmark.model.estimation.conditions import compile_conditions, merge_ranges
 from draftmark.model.estimation.distributions import bound_distribution
 from draftmark.model.estimation.grouping import Grouping, check_group_count
@@ -156,13 +156,14 @@ class Evaluation:
                 conditions = compile_conditions(self.view, And((aggregation.predicate, filter_)))
             with ByteScope():
                 refined = {target for target in targets.values() if target is not None}
-                result = estimate_cells(grouping, conditions, operand, refined, self.quantile, effort, ranking)
-                self.read_row_count, ranking = self.read_row_count + result.read_row_count, result.ranking
+                result, read_row_count, ranking = estimate_cells(
+                    grouping, conditions, operand, refined, self.quantile, effort, ranking
+                )
+                self.read_row_count += read_row_count
                 is_never_null = bool(aggregation.group_keys and operand) and filter_ == ALL_ROWS
                 is_never_null = is_never_null and not can_be_null(grouping, conditions, operand)
                 if aggregation.group_keys and may_be_empty is None:
-                    listed = result.cells["limits"][:, VALUES if is_never_null else ROWS, HIGH].nonzero()[0]
-                    may_be_empty = answers.get_count_limits(result, listed, ROWS)[LOW] == 0
+                    listed, may_be_empty = answers.list_groups(result.count_limits, VALUES if is_never_null else ROWS)
                     check_cell_count(len(listed), len(aggregation.measures))
                 rows = None
                 for measure, target in targets.items():
@@ -170,10 +171,10 @@ class Evaluation:
                         intervals[measure] = answers.build_count(result, listed, target or ROWS, may_be_empty)
                     else:
                         if measure.function in ("sum", "avg"):
-                            values = answers.take_target(result.results, listed, _TARGETS[measure.function])
+                            values = answers.take_target(result.intervals, listed, _TARGETS[measure.function])
                         else:
                             rows = rows or collect_values(grouping, conditions, operand, effort)
-                            extremes = find_value_limits(grouping, operand, result.cells["extremes"])
+                            extremes = find_value_limits(grouping, operand, result.extremes)
                             values = bound_distribution(measure, rows, extremes, result, self.quantile)
                             values = narrow_extremes(grouping, conditions, measure, values).take(listed, 1)
                         flags = is_integer_operand(self.view, operand), is_never_null

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.model.estimation.cell_state import (
+    CELL,
     FIRST_FILTER_FEATURE,
     HIGH,
     LOW,
@@ -31,7 +32,6 @@ from draftmark.model.estimation.source_table import (
     SourceTable,
     get_filters,
     get_grids,
-    get_sample,
     get_selection,
     get_time_profile,
     get_value,
@@ -43,12 +43,10 @@ from draftmark.model.estimation.time_windows import (
     TimeRanges,
     divide_range,
     fill_window,
-    rank_windows,
 )
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.vectors import (
     LANE_COUNT,
-    PREFETCH_ITEM_COUNT,
     VECTOR_BYTES,
     Vector,
     allocate_stack,
@@ -56,8 +54,13 @@ from draftmark.model.vectors import (
     count_lanes,
     gather_vector,
     load_vector,
+    mask_lanes,
+    pack_mask,
     prefetch_item,
     select,
+    store_vector,
+    transpose_vectors,
+    unpack_mask,
     view_array,
 )
 
@@ -74,6 +77,15 @@ _MODEL_ROWS, _MODEL_VALUES, _MODEL_SUM, _RANGE_ROWS, _READ_ROWS, _OUTPUT_COUNT =
 _SUMS_BYTES, _FEATURES_BYTES, _OUTPUTS_BYTES = (
     VECTOR_BYTES * math.prod(each) for each in (_SUMS_SHAPE, _FEATURES_SHAPE, [_OUTPUT_COUNT])
 )
+# The indices of the first float64 of some fields of a CELL.
+_FIELDS = {name: field[1] // 8 for name, field in (CELL.fields or {}).items()}
+_RESOLVED, _MODEL, _LIMITS, _CELL_ROUNDING = (_FIELDS[name] for name in ("resolved", "model", "limits", "rounding"))
+_EXTREMES, _SCANNED_EXTREMES, _FIRST_TOTALS = _FIELDS["extremes"], _FIELDS["scanned_extremes"], _FIELDS["first_totals"]
+_CELL_RANGE_ROWS, _DEMAND, _SUPPLY = _FIELDS["range_rows"], _FIELDS["demand"], _FIELDS["supply"]
+_CELL_BYTES, _ADDENDS_BYTES = CELL.itemsize, CELL.itemsize * LANE_COUNT
+# The lanes of a CELL's second vector that are minimums, that are maximums, and that no slice changes.
+_LOW_LANES = (1 << _EXTREMES | 1 << _SCANNED_EXTREMES) >> LANE_COUNT
+_HIGH_LANES, _KEPT_LANES = _LOW_LANES << HIGH, (1 << _FIELDS["feature_count"]) >> LANE_COUNT
 
 
 class _GridReader(NamedTuple):
@@ -89,11 +101,11 @@ def _load_strata(grids: _GridReader, index: int) -> Vector:
 
 
 @compile_helper
-def _read_rows(grids: _GridReader, kind: int, index: int, low: int, high: int) -> Vector:
+def _read_rows(grids: _GridReader, index: int, low: int, high: int) -> Vector:
     return (
         _load_strata(grids, index + high) - _load_strata(grids, index + low)
-        if kind == BINS
-        else _load_strata(grids, index)
+        if low >= 0
+        else _load_strata(grids, index + high)
     )
 
 
@@ -108,23 +120,28 @@ def _read_parts(
     rows_range: tuple[int, int],
     sums: Any,
 ) -> None:
-    """Add the half-open `rows_range` of the bins, or the totals, to `sums[target or NOISE, part]`."""
+    """Add the half-open `rows_range` of the bins, or the totals, to `sums[target or NOISE, part]`.
+
+    A negative start stands for a row of zeros.
+    """
     grid, width, buckets = tier.grids[kind], tier.stratum_count, window.parts[kind].buckets
     low, high, moment_stride = rows_range[0] * width, rows_range[1] * width, grid.height * width
     noise = previous_rows = previous_nulls = previous_sum = previous_removed = broadcast(0.0)
     if window.has_sums and grid.noise_offset != ABSENT:
         noise = _load_strata(grids, grid.noise_offset + value.measure * width + stratum - tier.first_stratum)
     for edge in range(4):
+        if edge and buckets[edge] == buckets[edge - 1]:
+            continue
         index = grid.offset + stratum - tier.first_stratum + buckets[edge] * grid.moment_count * moment_stride
         rows = nulls = total = removed = broadcast(0.0)
         if buckets[edge]:
-            rows = _read_rows(grids, kind, index, low, high)
+            rows = _read_rows(grids, index, low, high)
         if buckets[edge] and window.has_sums:
-            total = _read_rows(grids, kind, index + (1 + value.measure) * moment_stride, low, high)
+            total = _read_rows(grids, index + (1 + value.measure) * moment_stride, low, high)
             if value.null_moment >= 0:
-                nulls = _read_rows(grids, kind, index + value.null_moment * moment_stride, low, high)
+                nulls = _read_rows(grids, index + value.null_moment * moment_stride, low, high)
             if value.removed_moment >= 0:
-                removed = _read_rows(grids, kind, index + value.removed_moment * moment_stride, low, high)
+                removed = _read_rows(grids, index + value.removed_moment * moment_stride, low, high)
         if edge:
             sums[ROWS, edge - 1] += rows - previous_rows
             sums[VALUES, edge - 1] += (rows - nulls) - (previous_rows - previous_nulls)
@@ -171,11 +188,6 @@ def _weigh_classes(sums: np.ndarray, target: int, shares: np.ndarray, steps: Any
 
 
 @compile_helper
-def _widen_range(limits: np.ndarray, low: float, high: float) -> None:
-    limits[LOW], limits[HIGH] = min(limits[LOW], low), max(limits[HIGH], high)
-
-
-@compile_helper
 def _bound_rounding(
     grids: _GridReader, value: ValueColumn, tier: Any, stratum: int, extremes: tuple, used: tuple[Vector, Vector]
 ) -> Vector:
@@ -209,7 +221,7 @@ def _integrate_strata(
     """
     sums, features, outputs = scratch
     _clear_sums(sums, _IN_TOTALS, _IN_TOTALS + 1)
-    _read_parts(grids, value, tier, window, TOTALS, stratum, (0, 0), sums[_IN_TOTALS])
+    _read_parts(grids, value, tier, window, TOTALS, stratum, (-1, 0), sums[_IN_TOTALS])
     # The smallest known superset of the matching rows.
     high_rows, high_values = _add_parts(sums, _IN_TOTALS, ROWS), _add_parts(sums, _IN_TOTALS, VALUES)
     high_sum, high_noise = _add_parts(sums, _IN_TOTALS, SUM), _add_parts(sums, _IN_TOTALS, NOISE)
@@ -233,7 +245,7 @@ def _integrate_strata(
         steps, feature = filters.steps[index, window.bin_level], FIRST_FILTER_FEATURE + 2 * index
         _clear_sums(sums, 0, _IN_TOTALS)
         for step in range(steps.count):
-            rows_range = steps.rows[step], steps.rows[step + 1]
+            rows_range = steps.rows[step] if step else -1, steps.rows[step + 1]
             _read_parts(
                 _GridReader(grids.address, np.int64(0)),
                 value,
@@ -331,51 +343,75 @@ def _integrate_strata(
 
 
 @compile_helper
-def _add_slice(
-    selection: Selection, window: Any, outputs: np.ndarray, features: np.ndarray, cell: Any, totals: np.ndarray
-) -> bool:
-    """Add one lane of the outputs and features to `cell` and its `totals`. Return whether the slice is unresolved."""
-    if outputs[2 * ROWS + HIGH] == 0:
-        return False
-    for target in range(SUM + 1):
-        cell.limits[target, LOW] += outputs[2 * target + LOW]
-        cell.limits[target, HIGH] += outputs[2 * target + HIGH]
-    _widen_range(cell.extremes, outputs[_MIN_MATCH], outputs[_MAX_MATCH])
-    cell.rounding += outputs[_ROUNDING]
-    if not outputs[_IS_OPEN]:
-        for target, output in enumerate((2 * ROWS + HIGH, 2 * VALUES + HIGH, _HIGH_SUM, _HIGH_NOISE)):
-            cell.resolved[target] += outputs[output]
-        return False
-    _widen_range(cell.scanned_extremes, outputs[_MINIMUM], outputs[_MAXIMUM])
-    cell.model[ROWS] += outputs[_MODEL_ROWS]
-    cell.range_rows += outputs[_RANGE_ROWS]
-    cell.demand += outputs[_READ_ROWS] * selection.mean_size
-    cell.supply += outputs[_READ_ROWS] * selection.sample_rate
-    if window.has_sums:
-        cell.model[VALUES] += outputs[_MODEL_VALUES]
-        cell.model[SUM] += outputs[_MODEL_SUM]
-    else:
-        cell.model[UNSUMMED] += outputs[_MODEL_ROWS]
-    feature_count = len(totals) if window.bin_level >= 0 else 1
-    cell.feature_count = max(cell.feature_count, feature_count)
-    for feature in range(feature_count):
+def _fill_addends(
+    selection: Selection, window: Any, outputs: np.ndarray, features: np.ndarray, addends: np.ndarray
+) -> None:
+    """Fill a vector for each float64 of a CELL. The others of `addends` stay 0."""
+    is_open, zeros = outputs[_IS_OPEN] != 0, broadcast(0.0)
+    for target, output in enumerate((2 * ROWS + HIGH, 2 * VALUES + HIGH, _HIGH_SUM, _HIGH_NOISE)):
+        addends[_RESOLVED + target] = select(is_open, 0.0, outputs[output])
+    for output in range(2 * SUM + 2):
+        addends[_LIMITS + output] = outputs[output]
+    addends[_CELL_ROUNDING] = outputs[_ROUNDING]
+    addends[_EXTREMES + LOW], addends[_EXTREMES + HIGH] = outputs[_MIN_MATCH], outputs[_MAX_MATCH]
+    addends[_SCANNED_EXTREMES + LOW] = select(is_open, outputs[_MINIMUM], np.inf)
+    addends[_SCANNED_EXTREMES + HIGH] = select(is_open, outputs[_MAXIMUM], -np.inf)
+    addends[_CELL_RANGE_ROWS] = select(is_open, outputs[_RANGE_ROWS], 0.0)
+    addends[_DEMAND] = select(is_open, outputs[_READ_ROWS] * selection.mean_size, 0.0)
+    addends[_SUPPLY] = select(is_open, outputs[_READ_ROWS] * selection.sample_rate, 0.0)
+    addends[_MODEL + ROWS] = model_rows = select(is_open, outputs[_MODEL_ROWS], 0.0)
+    addends[_FIRST_TOTALS + ROWS] = feature_rows = select(is_open, features[0, ROWS], 0.0)
+    is_summed = is_open & (window.has_sums != 0)
+    addends[_MODEL + VALUES] = select(is_summed, outputs[_MODEL_VALUES], 0.0)
+    addends[_MODEL + SUM] = select(is_summed, outputs[_MODEL_SUM], 0.0)
+    for target in range(VALUES, NOISE + 1):
+        addends[_FIRST_TOTALS + target] = select(is_summed, features[0, target], 0.0)
+    addends[_MODEL + UNSUMMED] = zeros if window.has_sums else model_rows
+    addends[_FIRST_TOTALS + UNSUMMED] = zeros if window.has_sums else feature_rows
+
+
+@compile_helper
+def _add_cell(addend: int, cell: int) -> None:
+    """The arguments are the addresses of two CELLs."""
+    store_vector(cell, 0, load_vector(cell, 0, np.float64) + load_vector(addend, 0, np.float64))
+    old, new = load_vector(cell, LANE_COUNT, np.float64), load_vector(addend, LANE_COUNT, np.float64)
+    result = select(unpack_mask(_HIGH_LANES), max(old, new), select(unpack_mask(_KEPT_LANES), old, old + new))
+    store_vector(cell, LANE_COUNT, select(unpack_mask(_LOW_LANES), min(old, new), result))
+
+
+@compile_helper
+def _add_bin_features(window: Any, features: np.ndarray, cell: Any, totals: np.ndarray) -> None:
+    """Add one lane of the features after the first to `totals`, which are uninitialized until `cell` has them."""
+    for feature in range(1, len(totals)):
+        for total in range(UNSUMMED + 1 if cell.feature_count <= 1 else 0):
+            totals[feature, total] = 0
         totals[feature, ROWS] += features[feature, ROWS]
         if window.has_sums:
             for target in range(VALUES, NOISE + 1):
                 totals[feature, target] += features[feature, target]
         else:
             totals[feature, UNSUMMED] += features[feature, ROWS]
-    return True
+    cell.feature_count = len(totals)
 
 
 @compile_helper
 def _add_outline(window: Any, outputs: np.ndarray, outline: np.ndarray) -> None:
-    if outputs[2 * ROWS + HIGH]:
-        outline[MAX_ROWS] += outputs[2 * ROWS + HIGH]
-        outline[MAX_SUM] += outputs[2 * SUM + HIGH] + outputs[_ROUNDING]
-        if window.has_sums:
-            outline[MODEL_SUM] += outputs[_MODEL_SUM]
-        outline[MODEL_ROWS] += outputs[_MODEL_ROWS]
+    outline[MAX_ROWS] += outputs[2 * ROWS + HIGH]
+    outline[MAX_SUM] += outputs[2 * SUM + HIGH] + outputs[_ROUNDING]
+    outline[MODEL_SUM] += outputs[_MODEL_SUM] if window.has_sums else 0.0
+    outline[MODEL_ROWS] += outputs[_MODEL_ROWS]
+
+
+@compile_helper
+def _choose_lanes(strata: np.ndarray, may_gather: bool, offsets: np.ndarray) -> tuple[int, bool]:
+    """Return how many of the first `strata` make a vector, and whether it is gathered. Fill their `offsets`."""
+    count = min(len(strata), LANE_COUNT)
+    span = strata[np.uint64(count - 1)] - strata[0]
+    for lane in range(LANE_COUNT):
+        offsets[lane] = strata[np.uint64(min(lane, count - 1))] - strata[0]
+    if may_gather and span > _MAX_CONSECUTIVE_SPAN:
+        return count, True
+    return count_lanes(mask_lanes(count) & (load_vector(offsets.ctypes.data, 0, np.uint32) < LANE_COUNT)), False
 
 
 @compile_helper
@@ -405,6 +441,10 @@ def _integrate_source(
     )
     feature_lanes = view_array(features, 0.0, (_FEATURES_SHAPE[0], _FEATURES_SHAPE[1], LANE_COUNT))
     output_lanes = view_array(outputs, 0.0, (_OUTPUT_COUNT, LANE_COUNT))
+    addend_vectors, cell_addends = allocate_stack(_ADDENDS_BYTES), allocate_stack(_ADDENDS_BYTES)
+    addends = view_array(addend_vectors, broadcast(0.0), (2 * LANE_COUNT,))
+    for field in range(len(addends)):
+        addends[field] = broadcast(0.0)
     (strata, groups), has_filter = selection[:2], False
     is_outline, offsets = len(outlines) > 0, view_array(allocate_stack(VECTOR_BYTES), np.uint32, (LANE_COUNT,))
     is_unfiltered = selection.sample_rate < 1 and not is_outline  # A complete sample is more exact than rounded sums.
@@ -436,35 +476,48 @@ def _integrate_source(
                 grids.bucket_edges, profile, tier, ranges, range_index, piece, window
             ):
                 continue
-            first_stratum, first_index, stop_index, is_gathered, has_rows = 0, first, first, False, False
-            for index in range(first, stop):
-                stratum = int(strata[np.uint64(index)])
-                if index >= stop_index if is_gathered else index == first or stratum >= first_stratum + LANE_COUNT:
-                    first_stratum, first_index, stop_index = stratum, index, min(index + LANE_COUNT, stop)
-                    is_gathered = window.bin_level < 0 and strata[stop_index - 1] - stratum > _MAX_CONSECUTIVE_SPAN
-                    for position in range(LANE_COUNT * is_gathered):
-                        offsets[position] = strata[np.uint64(min(index + position, stop - 1))] - stratum
-                    reader = _GridReader(
-                        np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered
-                    )
-                    has_rows = _integrate_strata(reader, filters, value, tier, window, stratum, not is_outline, scratch)
-                if not has_rows:
+            stop_index = first
+            while stop_index < stop:
+                count, is_gathered = _choose_lanes(strata[stop_index:stop], window.bin_level < 0, offsets)
+                first_index, stop_index, stratum = stop_index, stop_index + count, np.int64(strata[stop_index])
+                reader = _GridReader(np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered)
+                if not _integrate_strata(reader, filters, value, tier, window, stratum, not is_outline, scratch):
                     continue
-                cell = np.uint64(groups[np.uint64(index)] * ranges.group_count + time_group)
-                lane = np.uint64(index - first_index if is_gathered else stratum - first_stratum)
-                if is_outline:
-                    _add_outline(window, output_lanes[:, lane], outlines[cell])
-                    continue
-                next_cell = (
-                    groups[np.uint64(min(index + PREFETCH_ITEM_COUNT, stop - 1))] * ranges.group_count + time_group
+                occupied_lanes, open_lanes = (
+                    pack_mask(scratch[2][2 * ROWS + HIGH] != 0),
+                    pack_mask(scratch[2][_IS_OPEN] != 0),
                 )
-                prefetch_item(cells, next_cell)
-                for total in (ROWS, UNSUMMED):
-                    prefetch_item(feature_totals[np.uint64(next_cell)], total)
-                lanes = output_lanes[:, lane], feature_lanes[:, :, lane]
-                if _add_slice(selection, window, *lanes, cells[cell], feature_totals[cell]):
-                    record, slice_count = slices[np.uint64(slice_count)], slice_count + 1
-                    record.cell, record.stratum, record.window = cell, stratum, window_count
+                if not is_outline:
+                    _fill_addends(selection, window, scratch[2], scratch[1], addends)
+                    for half in range(2):
+                        transpose_vectors(
+                            addend_vectors + half * LANE_COUNT * VECTOR_BYTES,
+                            cell_addends + half * VECTOR_BYTES,
+                            _CELL_BYTES,
+                        )
+                for item_index in range(count):
+                    position, offset = np.uint64(first_index + item_index), offsets[np.uint64(item_index)]
+                    lane, cell = (
+                        item_index if is_gathered else offset,
+                        np.uint64(groups[position] * ranges.group_count + time_group),
+                    )
+                    if not occupied_lanes >> lane & 1:
+                        continue
+                    if is_outline:
+                        _add_outline(window, output_lanes[:, np.uint64(lane)], outlines[cell])
+                        continue
+                    next_group = groups[np.uint64(min(first_index + item_index + LANE_COUNT, stop - 1))]
+                    prefetch_item(cells, next_group * ranges.group_count + time_group)
+                    _add_cell(
+                        cell_addends + lane * _CELL_BYTES, np.int64(cells.ctypes.data) + np.int64(cell) * _CELL_BYTES
+                    )
+                    if open_lanes >> lane & 1:
+                        record, slice_count = slices[np.uint64(slice_count)], slice_count + 1
+                        record.cell, record.stratum, record.window = cell, stratum + offset, window_count
+                        if window.bin_level >= 0:
+                            _add_bin_features(
+                                window, feature_lanes[:, :, np.uint64(lane)], cells[cell], feature_totals[cell]
+                            )
             window_count += 1
     return window_count, slice_count
 
@@ -478,7 +531,7 @@ def integrate_grids(
     feature_totals: np.ndarray,
     outlines: np.ndarray,
 ) -> None:
-    """Add to `cells` and to `feature_totals` [cell, feature, total], and fill `unresolved`.
+    """Add to `cells`, and fill `unresolved`. `keep_active_cells` completes `feature_totals` [cell, feature, total].
 
     If there are `outlines` [cell, OUTLINE_FIELD_COUNT], add only to those.
     """
@@ -487,4 +540,3 @@ def integrate_grids(
         filters = get_filters(table, source)
         counts = _integrate_source(source, filters, ranges, unresolved, counts, cells, feature_totals, outlines)
         starts[index + 1] = counts[1]
-        rank_windows(get_sample(source).times, unresolved.slices[starts[index] : counts[1]], unresolved.windows)

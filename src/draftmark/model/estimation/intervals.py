@@ -34,6 +34,7 @@ MISS_RATE_SAFETY_FACTOR = 2
 
 MEAN = 3  # The target after those of `cell_state`.
 CENTER, LOWER, UPPER, VARIANCE = range(4)
+_ERROR_MARGIN = 0.995  # Of `max_error`. It allows for the rounding of counts.
 _NEGLIGIBLE_ROUNDING = 1e-10  # Of the result. With a few roundoffs a row, any order of adding floats has it.
 
 
@@ -143,6 +144,24 @@ def _store_interval(
 
 
 @compile_helper
+def clip_estimate(estimate: float, low: float, high: float, max_error: float) -> float:
+    """Where possible, keep both bounds within `max_error` of the estimate."""
+    error, near, far = _ERROR_MARGIN * max_error, max(low, -high), max(high, -low)
+    smallest, largest = max(far / (1 + error), near), min(near / max(1 - error, 0.0), far)
+    if near > 0 and smallest <= largest:
+        low, high = (smallest, largest) if low > 0 else (-largest, -smallest)
+    return min(max(estimate, low), high)
+
+
+@compile_helper
+def compute_substitutes(cell: Any, mean: float) -> tuple[float, float]:
+    """Return the prior of `Predictor.substitutes`. `mean` is the value's in the whole table."""
+    summed_rows = cell.model[ROWS] - cell.model[UNSUMMED] + cell.resolved[ROWS]
+    value_count, total = cell.model[VALUES] + cell.resolved[VALUES], cell.model[SUM] + cell.resolved[SUM]
+    return min((value_count + 1) / (summed_rows + 1), 1.0), (total + mean) / (summed_rows + 1)
+
+
+@compile_helper
 def _limit_mean(cell: Any, min_count: float, max_count: float) -> tuple[float, float]:
     min_sum, max_sum = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
     minimum = max(cell.extremes[LOW], min_sum / (max_count if min_sum > 0 else min_count))
@@ -150,14 +169,14 @@ def _limit_mean(cell: Any, min_count: float, max_count: float) -> tuple[float, f
 
 
 @compile_helper
-def _bound_unread(cell: Any, sums: Any, substitutes: np.ndarray, has_value: bool, results: Any) -> None:
-    """Without its sample, a cell has only the models' integral, the hard limits and the `sums` of scattered rows."""
+def bound_unread_cell(cell: Any, totals: Any, matches: Any, substitutes: Any, has_value: bool, results: Any) -> None:
+    """Without its sample, a cell has only the models' integral, the hard limits and the sums of scattered rows."""
     for target in range(SUM + 1 if has_value else VALUES):
-        model = cell.resolved[target] + cell.model[target] + sums.totals[target]
+        model = cell.resolved[target] + cell.model[target] + totals[target]
         model += substitutes[target - VALUES] * cell.model[UNSUMMED] if target != ROWS else 0.0
         rounding = cell.rounding if target == SUM else 0.0
         low, high = cell.limits[target, LOW] - rounding, cell.limits[target, HIGH] + rounding
-        low = low if target == SUM else max(low, sums.matches[target])
+        low = low if target == SUM else max(low, matches[target])
         _store_interval(model, np.inf, np.inf, low, high, np.inf, results[target])
     if has_value:
         low, high = _limit_mean(cell, max(cell.limits[VALUES, LOW], 1.0), max(cell.limits[VALUES, HIGH], 1.0))
@@ -216,7 +235,7 @@ def bound_cells(
         cell, sums, results = cells[index], residuals[index], all_results[index]
         coefficients, substitutes = predictor.coefficients[index, : cell.feature_count], predictor.substitutes[index]
         if levels[index] == SKIPPED and cell.demand:
-            _bound_unread(cell, sums, substitutes, has_value, results)
+            bound_unread_cell(cell, sums.totals, sums.matches, substitutes, has_value, results)
             continue
         row_count += sums.row_count
         unsummed_rows = _sum_predictions(coefficients, feature_totals[index], UNSUMMED)

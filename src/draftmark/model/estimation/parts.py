@@ -1,7 +1,6 @@
 """Runs one pass over all synopses. The parts of each become filters, or else its sampled rows are scattered."""
 
 from collections.abc import Collection
-from dataclasses import replace
 
 import numpy as np
 
@@ -58,4 +57,4 @@ def estimate_cells(
         unpredicted = cells, residuals
     if conditions.remainder or isinstance(operand, RowExpression):
         effort = effort._replace(sampled_row_budget=effort.sampled_row_budget / DECODED_ROW_COST)
-    return run_pass(replace(request, unpredicted=unpredicted) if unpredicted else request, quantile, effort, ranking)
+    return run_pass(request._replace(unpredicted=unpredicted) if unpredicted else request, quantile, effort, ranking)

@@ -8,8 +8,11 @@ from typing import Any
 
 import numpy as np
 
+from draftmark.model.estimation.allocation import NO_PILOT
 from draftmark.model.estimation.cell_state import (
     FIRST_FILTER_FEATURE,
+    UNSUMMED,
+    Predictor,
     ValueColumn,
 )
 from draftmark.model.estimation.filters import MAX_CONTROL_COUNT, Filters
@@ -25,7 +28,7 @@ from draftmark.model.estimation.sample_reader import (
 )
 from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_value
 from draftmark.model.estimation.spans import ReadPlan, get_source_reads
-from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
@@ -49,8 +52,25 @@ _PRODUCT_BYTES = _FEATURE_BYTES * (_MAX_FEATURE_COUNT + 3) // 2
 _STAIRCASES_BYTES, _HEIGHTS_BYTES = STAIRCASE_BYTES * MAX_CONTROL_COUNT, 8 * MAX_CONTROL_COUNT
 
 
-def create_products(cell_count: int, feature_count: int) -> np.ndarray:
-    return np.zeros((cell_count, feature_count + 1, max(feature_count + 1, PILOT_ROW_COUNT + 1)))
+@compile_kernel
+def create_products(
+    table: SourceTable, cells: np.ndarray, has_value: bool, predictor: Predictor
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the cells that need a pilot, the index of each cell among them, and their `products`.
+
+    Without a filter, only the slices without sums need one.
+    """
+    has_filter, pilot_levels, size = False, predictor.pilot_levels, predictor.coefficients.shape[1] + 1
+    for source in table.sources:
+        for column in table.columns[source.filter_index]:
+            has_filter |= column.range_count > 0
+    piloted_cells, product_indices, count = np.empty(len(cells), np.int64), np.empty(len(cells), np.int64), 0
+    for index in range(len(cells)):
+        if not (has_filter or (has_value and cells[index].model[UNSUMMED] != 0)):
+            pilot_levels[index] = NO_PILOT
+        piloted_cells[count], product_indices[index] = index, count
+        count += pilot_levels[index] != NO_PILOT
+    return piloted_cells[:count], product_indices, np.zeros((count, size, max(size, PILOT_ROW_COUNT + 1)))
 
 
 @compile_helper

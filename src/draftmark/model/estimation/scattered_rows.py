@@ -176,13 +176,15 @@ def scatter_rows(
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return `PassRequest.unpredicted` for one synopsis. A pass without its open axes gives the hard limits."""
     base, base_cells, parts = select_base(grouping, choice)
-    result = run_pass(prepare_pass(base, [choice._replace(open_axes={})], conditions, operand, ()), 1.0, _BASE_EFFORT)
+    result = run_pass(
+        prepare_pass(base, [choice._replace(open_axes={})], conditions, operand, ()), 1.0, _BASE_EFFORT
+    ).cells
     count_limits = np.zeros((grouping.cell_count, 2, 2))
-    max_counts = result.cells["limits"][base_cells, :SUM, HIGH]
+    max_counts = result.count_limits[base_cells, :, HIGH]
     count_limits[:, :, HIGH] = np.minimum(max_counts, _limit_parts(grouping, choice)[:, None])
-    extremes = find_value_limits(grouping, operand, result.cells["extremes"][base_cells])
+    extremes = find_value_limits(grouping, operand, result.extremes[base_cells])
     cells, residuals = sum_rows(collect_rows(grouping, choice, conditions, operand, row_budget), count_limits, extremes)
-    _move_to_models(cells, residuals, result.results[base_cells, :, CENTER], parts)
+    _move_to_models(cells, residuals, result.intervals[base_cells, :, CENTER], parts)
     return cells, residuals
 
 

@@ -3,7 +3,6 @@
 A source is what a pass reads of one synopsis under one set of filters. A span is the address and length of an array.
 """
 
-import ctypes
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,7 +17,7 @@ from draftmark.model.estimation.stored_grids import TIER, StoredGrids
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_helper
 from draftmark.model.synopsis.parts import NO_BINS
-from draftmark.model.vectors import view_array
+from draftmark.model.vectors import get_address, view_array
 from draftmark.sql.expressions import build_needs_exact_error
 
 _SET_ARRAYS = {
@@ -35,7 +34,6 @@ _SET_ARRAYS = {
     "first_bin_counts": np.int64,  # By bin level, of the structure's first column.
 }
 _COLUMN_ARRAYS = dict(zip(StoredBins._fields, (np.float64, np.int64, np.int64, np.int32, np.int64), strict=True))
-_EMPTY_BUFFER = ctypes.c_char * 0
 SET = np.dtype(
     [
         *((name, np.int64, 2) for name in _SET_ARRAYS),
@@ -88,11 +86,6 @@ class Selection(NamedTuple):
 class Description(NamedTuple):
     address: int
     owners: tuple[np.ndarray, ...]  # The record, and the arrays that only it refers to.
-
-
-def get_address(array: np.ndarray) -> int:
-    """`array` must be contiguous and writable. `array.ctypes` takes four times as long."""
-    return ctypes.addressof(_EMPTY_BUFFER.from_buffer(array.data))
 
 
 def _describe_arrays(

@@ -13,8 +13,8 @@ from draftmark.model.estimation.grouping import Grouping, StratumChoice
 from draftmark.model.estimation.operands import check_overflow, describe_operand, find_rounded_strata, guess_moments
 from draftmark.model.estimation.passes import PassRequest
 from draftmark.model.estimation.sampled_rows import Operand, require_columns
-from draftmark.model.estimation.source_table import get_address
 from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.vectors import get_address
 from draftmark.sql.aggregation import RowExpression
 
 

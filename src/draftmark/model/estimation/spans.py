@@ -4,7 +4,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.estimation.cell_state import SKIPPED, Slices
+from draftmark.model.estimation.allocation import NO_PILOT
+from draftmark.model.estimation.cell_state import SKIPPED, SLICE, Slices
 from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.source_table import SourceTable, get_sample
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
@@ -168,14 +169,10 @@ def _list_spans(
     first_runs, run_levels = sample.runs.first_runs, sample.runs.levels
     for index, record in enumerate(slices):
         following = slices[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(slices) - 1))]
-        prefetch_item(levels, following.cell)
-        prefetch_item(pilot_levels, following.cell)
         prefetch_item(
             sample.first_ranks, sample.runs.starts[first_runs[np.uint64(following.stratum)]] // LANE_COUNT + LANE_COUNT
         )
         cell, window, stratum = np.uint64(record.cell), windows[np.uint64(record.window)], np.int64(record.stratum)
-        if len(levels) and levels[cell] == SKIPPED:
-            continue
         main_run = first_run = first_runs[np.uint64(stratum)]
         while (
             main_run + 1 < first_runs[np.uint64(stratum + 1)] and run_levels[np.uint64(main_run)] >= pilot_levels[cell]
@@ -200,20 +197,30 @@ def _list_spans(
 
 
 @compile_helper
-def _count_runs(table: SourceTable, unresolved: Slices) -> int:
-    run_count = 0
+def _select_slices(
+    table: SourceTable, unresolved: Slices, levels: np.ndarray, skipped_level: int, selected: Slices
+) -> int:
+    """Fill `selected` with the slices whose cells have other `levels` than `skipped_level`. Count their runs."""
+    count = run_count = 0
     for index, source in enumerate(table.sources):
         first_runs = get_sample(source).runs.first_runs
         for record in unresolved.slices[unresolved.starts[index] : unresolved.starts[index + 1]]:
-            run_count += first_runs[np.uint64(record.stratum + 1)] - first_runs[np.uint64(record.stratum)]
+            selected.slices[np.uint64(count)] = record
+            count += levels[np.uint32(record.cell)] != skipped_level
+        selected.starts[index + 1] = count
+        for record in selected.slices[selected.starts[index] : count]:
+            run_count += first_runs[np.uint64(record.stratum + 1)] - first_runs[np.uint32(record.stratum)]
     return run_count
 
 
 @compile_kernel
 def plan_reads(table: SourceTable, unresolved: Slices, pilot_levels: np.ndarray, levels: np.ndarray) -> ReadPlan:
     """List the smallest sample of each slice that includes the one of `levels[cell]`, or without `levels` its pilot."""
-    (windows, slices, first_slices), starts = unresolved, np.zeros((len(table.sources) + 1, 3), np.int64)
-    reads, spans = np.empty(first_slices[-1], READ), np.empty((_count_runs(table, unresolved), 4), np.uint32)
+    windows, starts = unresolved.windows, np.zeros((len(table.sources) + 1, 3), np.int64)
+    slices, first_slices = np.empty(unresolved.starts[-1], SLICE), np.zeros(len(starts), np.int64)
+    own_levels, skipped_level = (levels, SKIPPED) if len(levels) else (pilot_levels, NO_PILOT)
+    run_count = _select_slices(table, unresolved, own_levels, skipped_level, Slices(windows, slices, first_slices))
+    reads, spans = np.empty(first_slices[-1], READ), np.empty((run_count, 4), np.uint32)
     for index, source in enumerate(table.sources):
         own_slices, counts = slices[first_slices[index] : first_slices[index + 1]], starts[index + 1]
         counts[0], counts[1], counts[2] = starts[index, 0], starts[index, 1], starts[index, 2]

@@ -11,13 +11,12 @@ from draftmark.model.estimation.source_table import (
     SET,
     describe_code_maps,
     describe_set,
-    get_address,
     get_code_maps,
     get_stratum_index,
 )
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
-from draftmark.model.vectors import view_array
+from draftmark.model.vectors import get_address, view_array
 
 MAX_FILTERED_PART_COUNT = 16  # Up to this many parts, each is a filter on all rows of the strata.
 
