@@ -246,8 +246,14 @@ def _prefetch_line(builder: Any, address: Any, locality: int = 3) -> None:
 
 
 @compile_intrinsic
+def prefetch(typing_context: Any, address: Any) -> Any:
+    """Start loading the cache line at `address`, which may be invalid."""
+    return types.void(types.int64), lambda _, builder, __, values: _prefetch_line(builder, values[0])
+
+
+@compile_intrinsic
 def prefetch_far(typing_context: Any, address: Any) -> Any:
-    """Start loading the cache line at `address`, which may be invalid, into the second-level cache."""
+    """Like `prefetch`, but only into the second-level cache."""
     return types.void(types.int64), lambda _, builder, __, values: _prefetch_line(builder, values[0], 2)
 
 
