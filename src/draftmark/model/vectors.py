@@ -30,7 +30,7 @@ VECTOR_BYTES = 8 * LANE_COUNT  # With float64 lanes.
 Vector = Any
 Mask = Any
 
-_CACHE_LINE_BYTES = 64
+CACHE_LINE_BYTES = 64
 _EMPTY_BUFFER = ctypes.c_char * 0
 compile_intrinsic: Any = intrinsic
 _SCALAR_TYPES = types.Float, types.Integer, types.Boolean
@@ -267,7 +267,7 @@ def prefetch_item(typing_context: Any, array: Any, index: Any) -> Any:
             builder.ptrtoint(builder.gep(data, [arguments[1]]), _INT64),
             context.get_abi_sizeof(data.type.pointee),
         )
-        for offset in range(0, size + _CACHE_LINE_BYTES - 8, _CACHE_LINE_BYTES):
+        for offset in range(0, size + CACHE_LINE_BYTES - 8, CACHE_LINE_BYTES):
             _prefetch_line(builder, builder.add(address, _INT64(min(offset, size - 1))))
 
     return types.void(array, types.int64), generate_code
@@ -388,7 +388,7 @@ def prefetch_range(doubles: np.ndarray, first: int, stop: int) -> None:
     """Start loading the items of a float64 array from the flat index `first` to below `stop`."""
     while first < stop:
         prefetch_item(doubles, first)
-        first += _CACHE_LINE_BYTES // 8
+        first += CACHE_LINE_BYTES // 8
     prefetch_item(doubles, stop - 1)
 
 
@@ -399,12 +399,12 @@ def get_address(array: np.ndarray) -> int:
 
 def allocate_lines(length: int, dtype: np.dtype) -> np.ndarray:
     """Return uninitialized items that start at a cache line."""
-    memory = np.empty(length * dtype.itemsize + _CACHE_LINE_BYTES, np.uint8)
-    return np.ndarray(length, dtype, memory, -get_address(memory) % _CACHE_LINE_BYTES)
+    memory = np.empty(length * dtype.itemsize + CACHE_LINE_BYTES, np.uint8)
+    return np.ndarray(length, dtype, memory, -get_address(memory) % CACHE_LINE_BYTES)
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: Any = np.float64) -> np.ndarray:
     """Return zeros that start at a cache line, so that no vector of them spans two."""
     size_bytes = math.prod(shape) * np.dtype(dtype).itemsize
-    memory = np.zeros(size_bytes + _CACHE_LINE_BYTES, np.uint8)
-    return np.ndarray(shape, dtype, memory, -get_address(memory) % _CACHE_LINE_BYTES)
+    memory = np.zeros(size_bytes + CACHE_LINE_BYTES, np.uint8)
+    return np.ndarray(shape, dtype, memory, -get_address(memory) % CACHE_LINE_BYTES)

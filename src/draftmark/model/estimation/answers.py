@@ -92,20 +92,21 @@ def build_count(result: CellResults, listed: np.ndarray, target: int, may_be_emp
 
 @compile_kernel
 def _mark_values(result: CellResults, listed: np.ndarray, min_count: int, values: np.ndarray) -> tuple:
-    """Return whether each group can have `min_count` values, and whether it then can also have fewer.
+    """Mark the groups that can have `min_count` values, that can also have fewer, and that probably have none.
 
-    Set the `values` of the others to 0. Also return the sum of each mask, and the largest magnitude.
+    Also return the sums of the first two, and the largest magnitude. Set the `values` of groups outside the first to 0.
     """
-    has_bounds, may_be_null, magnitude = np.empty(len(listed), np.bool_), np.empty(len(listed), np.bool_), 0.0
+    masks, magnitude = np.zeros((3, len(listed)), np.bool_), 0.0
     for group, cell in enumerate(listed):
-        has_bounds[group] = result.count_limits[cell, VALUES, HIGH] >= min_count
-        may_be_null[group] = has_bounds[group] & (result.count_limits[cell, VALUES, LOW] < min_count)
-        if has_bounds[group]:
-            extremes = result.extremes[cell]
-            magnitude = max(magnitude, -extremes[LOW], extremes[HIGH], -values[1, group], values[2, group])
-        else:
+        if result.count_limits[cell, VALUES, HIGH] < min_count:
             values[:, group] = 0
-    return has_bounds, may_be_null, has_bounds.sum(), may_be_null.sum(), magnitude
+            continue
+        masks[0, group], low, high = True, result.extremes[cell, LOW], result.extremes[cell, HIGH]
+        magnitude = max(magnitude, -low, high, -values[1, group], values[2, group])
+        if result.count_limits[cell, VALUES, LOW] < min_count:
+            row_count, value_count = result.intervals[cell, ROWS, CENTER], result.intervals[cell, VALUES, CENTER]
+            masks[1, group], masks[2, group] = True, not value_count >= min(_MIN_VALUE_SHARE * max(row_count, 1), 0.5)
+    return masks, masks[0].sum(), masks[1].sum(), magnitude
 
 
 def _allow_for_rounding(values: np.ndarray, extremes: np.ndarray, term_counts: np.ndarray | int) -> None:
@@ -115,23 +116,13 @@ def _allow_for_rounding(values: np.ndarray, extremes: np.ndarray, term_counts: n
     values[1:] += np.where(magnitudes >= _MAX_EXACT_INTEGER, magnitudes, 0) * [[-_ROUNDING_SHARE], [_ROUNDING_SHARE]]
 
 
-@compile_kernel
-def _guess_values(intervals: np.ndarray, listed: np.ndarray, is_doubtful: np.ndarray) -> np.ndarray:
-    """Return whether each group probably has a value."""
-    has_value = ~is_doubtful
-    for group, cell in enumerate(listed):
-        if is_doubtful[group]:
-            row_count, value_count = intervals[cell, ROWS, CENTER], intervals[cell, VALUES, CENTER]
-            has_value[group] = value_count >= min(_MIN_VALUE_SHARE * max(row_count, 1), 0.5)
-    return has_value
-
-
 def build_value(
     result: CellResults, listed: np.ndarray, values: np.ndarray, function: str, is_integer: bool, is_never_null: bool
 ) -> Interval:
     """`values` is [(estimate, low, high), group]. With `is_never_null`, a group that has a row also has a value."""
     min_count = 1 + (function == "stddev")
-    has_bounds, may_be_null, bounded_count, nullable_count, magnitude = _mark_values(result, listed, min_count, values)
+    marks, bounded_count, nullable_count, magnitude = _mark_values(result, listed, min_count, values)
+    has_bounds, may_be_null = marks[0], marks[1]
     has_estimate, is_all_valid = has_bounds, bounded_count == len(listed)
     if is_integer and magnitude >= _MAX_EXACT_INTEGER:
         extremes = np.where(has_bounds[:, None], result.extremes[listed], 0)
@@ -146,7 +137,7 @@ def build_value(
         # A sum is NULL only where it would otherwise look like an exact number.
         is_doubtful = may_be_null & (low == high) if function == "sum" else may_be_null
         if is_doubtful.any():
-            has_estimate = has_bounds & _guess_values(result.intervals, listed, is_doubtful)
+            has_estimate = has_bounds & ~(is_doubtful & marks[2])
             if function != "sum":
                 has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
             is_all_valid = has_estimate.all() and has_bounds.all()

@@ -158,6 +158,7 @@ def _compile_conditions(
                 record.table_address = (
                     np.int64(mask.ctypes.data) if len(mask) and count > MAX_COMPARED_RANGE_COUNT else 0
                 )
+                record.low, record.high = code_ranges[range_count, 0], code_ranges[range_count, 1]
                 range_count += count
     return SourceTable(sources, columns, code_ranges, steps, pass_rates), may_pass, masks
 
@@ -197,6 +198,6 @@ def compile_sources(
     table, may_pass, masks = _compile_conditions(np.array(records, SOURCE), matrix, control_count)
     for index, source in enumerate(kept):
         if source.remainder:
-            table.columns[index, -1] = get_address(source.remainder.states), 1, 0, 1, 0
+            table.columns[index, -1] = get_address(source.remainder.states), 1, 0, 1, 0, PASSING_STATE, PASSING_STATE
             table.pass_rates[index, -1] = source.remainder.pass_rate
     return CompiledSources(kept, table, masks).select_sources(may_pass.nonzero()[0].tolist())

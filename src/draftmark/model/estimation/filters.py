@@ -31,6 +31,8 @@ FILTER = np.dtype(
         ("first_range", np.int64),
         ("range_count", np.int64),  # 0 if every row passes.
         ("table_address", np.int64),  # Of a boolean for each code, or 0.
+        ("low", np.uint64),  # The first range.
+        ("high", np.uint64),
     ]
 )
 # A filter's classes at one bin level, as a step function of the codes and of the grids' rows.

@@ -46,6 +46,7 @@ from draftmark.model.estimation.time_windows import (
 )
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.vectors import (
+    CACHE_LINE_BYTES,
     LANE_COUNT,
     VECTOR_BYTES,
     Vector,
@@ -54,9 +55,9 @@ from draftmark.model.vectors import (
     count_lanes,
     gather_vector,
     load_vector,
-    mask_lanes,
     pack_mask,
-    prefetch_item,
+    prefetch_far,
+    prefetch_range,
     select,
     store_vector,
     transpose_vectors,
@@ -91,10 +92,14 @@ _HIGH_LANES, _KEPT_LANES = _LOW_LANES << HIGH, (1 << _FIELDS["feature_count"]) >
 class _GridReader(NamedTuple):
     address: Any  # Of `StoredGrids.values`.
     offsets: Any  # The address of each lane's distance from the first stratum, or 0 if the strata are consecutive.
+    next_offset: Any  # The distance of the strata to prefetch, or 0.
 
 
 @compile_helper
 def _load_strata(grids: _GridReader, index: int) -> Vector:
+    if grids.next_offset:
+        prefetch_far(grids.address + 8 * (index + grids.next_offset + LANE_COUNT // 2 - 1))
+        prefetch_far(grids.address + 8 * (index + grids.next_offset + LANE_COUNT - 1))
     if grids.offsets:
         return gather_vector(grids.address + 8 * index, load_vector(grids.offsets, 0, np.uint32), np.float64)
     return load_vector(grids.address, index, np.float64)
@@ -247,7 +252,7 @@ def _integrate_strata(
         for step in range(steps.count):
             rows_range = steps.rows[step] if step else -1, steps.rows[step + 1]
             _read_parts(
-                _GridReader(grids.address, np.int64(0)),
+                _GridReader(grids.address, np.int64(0), grids.next_offset),
                 value,
                 tier,
                 window,
@@ -382,16 +387,15 @@ def _add_cell(addend: int, cell: int) -> None:
 @compile_helper
 def _add_bin_features(window: Any, features: np.ndarray, cell: Any, totals: np.ndarray) -> None:
     """Add one lane of the features after the first to `totals`, which are uninitialized until `cell` has them."""
+    if cell.feature_count <= 1:
+        cell.feature_count, totals[:] = len(totals), 0
     for feature in range(1, len(totals)):
-        for total in range(UNSUMMED + 1 if cell.feature_count <= 1 else 0):
-            totals[feature, total] = 0
         totals[feature, ROWS] += features[feature, ROWS]
         if window.has_sums:
             for target in range(VALUES, NOISE + 1):
                 totals[feature, target] += features[feature, target]
         else:
             totals[feature, UNSUMMED] += features[feature, ROWS]
-    cell.feature_count = len(totals)
 
 
 @compile_helper
@@ -405,13 +409,17 @@ def _add_outline(window: Any, outputs: np.ndarray, outline: np.ndarray) -> None:
 @compile_helper
 def _choose_lanes(strata: np.ndarray, may_gather: bool, offsets: np.ndarray) -> tuple[int, bool]:
     """Return how many of the first `strata` make a vector, and whether it is gathered. Fill their `offsets`."""
-    count = min(len(strata), LANE_COUNT)
-    span = strata[np.uint64(count - 1)] - strata[0]
-    for lane in range(LANE_COUNT):
-        offsets[lane] = strata[np.uint64(min(lane, count - 1))] - strata[0]
-    if may_gather and span > _MAX_CONSECUTIVE_SPAN:
-        return count, True
-    return count_lanes(mask_lanes(count) & (load_vector(offsets.ctypes.data, 0, np.uint32) < LANE_COUNT)), False
+    count, first = min(len(strata), LANE_COUNT), strata[0]
+    span = strata[np.uint64(count - 1)] - first
+    if count == LANE_COUNT:
+        store_vector(offsets.ctypes.data, 0, load_vector(strata.ctypes.data, 0, np.uint32) - first)
+    else:
+        store_vector(offsets.ctypes.data, 0, broadcast(np.uint32(span)))
+        for lane in range(count):
+            offsets[lane] = strata[lane] - first
+    if span < LANE_COUNT or (may_gather and span > _MAX_CONSECUTIVE_SPAN):
+        return count, span >= LANE_COUNT
+    return count_lanes(load_vector(offsets.ctypes.data, 0, np.uint32) < LANE_COUNT), False
 
 
 @compile_helper
@@ -480,7 +488,10 @@ def _integrate_source(
             while stop_index < stop:
                 count, is_gathered = _choose_lanes(strata[stop_index:stop], window.bin_level < 0, offsets)
                 first_index, stop_index, stratum = stop_index, stop_index + count, np.int64(strata[stop_index])
-                reader = _GridReader(np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered)
+                next_offset = strata[np.uint64(stop_index)] - stratum if stop_index < stop and not is_gathered else 0
+                reader = _GridReader(
+                    np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered, next_offset
+                )
                 if not _integrate_strata(reader, filters, value, tier, window, stratum, not is_outline, scratch):
                     continue
                 occupied_lanes, open_lanes = (
@@ -507,17 +518,21 @@ def _integrate_source(
                         _add_outline(window, output_lanes[:, np.uint64(lane)], outlines[cell])
                         continue
                     next_group = groups[np.uint64(min(first_index + item_index + LANE_COUNT, stop - 1))]
-                    prefetch_item(cells, next_group * ranges.group_count + time_group)
-                    _add_cell(
-                        cell_addends + lane * _CELL_BYTES, np.int64(cells.ctypes.data) + np.int64(cell) * _CELL_BYTES
-                    )
+                    next_cell = next_group * ranges.group_count + time_group
+                    for line in range(0, _CELL_BYTES, CACHE_LINE_BYTES):
+                        prefetch_far(np.int64(cells.ctypes.data) + next_cell * _CELL_BYTES + line)
                     if open_lanes >> lane & 1:
                         record, slice_count = slices[np.uint64(slice_count)], slice_count + 1
                         record.cell, record.stratum, record.window = cell, stratum + offset, window_count
                         if window.bin_level >= 0:
+                            next_totals = feature_totals[np.uint64(next_cell)]
+                            prefetch_range(next_totals, UNSUMMED + 1, next_totals.size)
                             _add_bin_features(
                                 window, feature_lanes[:, :, np.uint64(lane)], cells[cell], feature_totals[cell]
                             )
+                    _add_cell(
+                        cell_addends + lane * _CELL_BYTES, np.int64(cells.ctypes.data) + np.int64(cell) * _CELL_BYTES
+                    )
             window_count += 1
     return window_count, slice_count
 

@@ -193,7 +193,7 @@ def _read_rounds(
         if not remaining_count or read_row_count >= effort.sampled_row_budget:
             break
         ranking = find_contenders(ranking, intervals)
-        remaining = Effort(effort.max_error, effort.sampled_row_budget - read_row_count)
+        remaining = effort._replace(sampled_row_budget=effort.sampled_row_budget - read_row_count)
         inputs = cells, residuals, intervals, current_levels, ranking.is_contender
         indices, levels = plan_next_round(*inputs, request.targets, quantile, remaining)
         if not len(indices):

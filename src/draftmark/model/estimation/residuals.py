@@ -1,6 +1,6 @@
 """Sums the weighted residuals of the sampled rows of unresolved slices."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -18,27 +18,32 @@ from draftmark.model.estimation.filters import INSIDE, MAX_CONTROL_COUNT, OUTSID
 from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.sample_reader import (
     STAIRCASE_BYTES,
+    Location,
     apply_filter,
     compute_height,
     fill_staircase,
+    locate_copied_vector,
     locate_vector,
     read_inverse_sizes,
     read_times,
     read_values,
 )
 from draftmark.model.estimation.source_table import SourceTable, get_filters, get_grids, get_sample, get_value
-from draftmark.model.estimation.spans import ReadPlan, get_source_reads
+from draftmark.model.estimation.spans import ALL_LANES, MIXED, ReadPlan, get_source_reads
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.model.vectors import (
     LANE_COUNT,
     PREFETCH_ITEM_COUNT,
+    Mask,
+    Vector,
     add_lane_sums,
     allocate_stack,
     broadcast,
     count_lanes,
     prefetch_item,
     select,
+    unpack_mask,
 )
 
 _STAIRCASES_BYTES = STAIRCASE_BYTES * MAX_CONTROL_COUNT
@@ -100,6 +105,68 @@ def _record_max_errors(filters: Filters, window: Any, coefficients: np.ndarray, 
     maximums[MISMATCH, 0], maximums[MISMATCH, 1] = mismatch_below, mismatch_above
 
 
+class _Prediction(NamedTuple):
+    """That of one slice."""
+
+    fine_coefficient: float
+    first_height: float
+    staircases: int  # The address of the first.
+    staircases_end: int
+    has_sums: bool
+    substitutes: np.ndarray
+
+
+@compile_helper
+def _add_vector(
+    columns: tuple[ScannedSample, Filters, ValueColumn],
+    prediction: _Prediction,
+    location: Location,
+    times: tuple[Mask, Mask, Vector, Vector],
+    weighting: tuple[float, float],
+    sums: tuple,
+) -> tuple:
+    """Return `sums`, which are the first fields of RESIDUALS, with one more vector. `times` are from `read_times`."""
+    (sample, filters, value), (is_read, matches, fine_shares, coarse_shares) = columns, times
+    rows, counts, total, row_variance, count_variance, variance, covariance, match_count, value_count, row_count = sums
+    heights, staircase = broadcast(prediction.first_height), prediction.staircases
+    for column in filters.columns:
+        if column.range_count:
+            own_staircase = staircase if staircase < prediction.staircases_end else 0
+            passes, heights = apply_filter(filters, column, location, own_staircase, heights)
+            matches &= passes
+        staircase += STAIRCASE_BYTES
+    mismatch_residuals = -prediction.fine_coefficient * fine_shares - heights * coarse_shares
+    residuals = select(matches, mismatch_residuals + 1.0, mismatch_residuals)
+    weights = select(is_read, max(read_inverse_sizes(sample, location) * weighting[0] + weighting[1], 1.0), 0.0)
+    weighted = weights * residuals
+    squares = weighted * (weighted - residuals)
+    if value.address:
+        has_value, values = read_values(value, location, is_read)
+        value_count += count_lanes(matches & has_value)
+        if prediction.has_sums:
+            counts = select(has_value, counts + weighted, counts)
+            count_variance = select(has_value, count_variance + squares, count_variance)
+            products = squares * values
+            total, variance, covariance = total + weighted * values, variance + products * values, covariance + products
+        else:
+            count_residuals = select(matches & has_value, 1.0, 0.0) + mismatch_residuals * prediction.substitutes[0]
+            residuals = select(matches, values, 0.0) + mismatch_residuals * prediction.substitutes[1]
+            factors = weights * weights - weights
+            counts, total = counts + weights * count_residuals, total + weights * residuals
+            count_variance += factors * count_residuals * count_residuals
+            variance, covariance = (
+                variance + factors * residuals * residuals,
+                covariance + factors * residuals * count_residuals,
+            )
+    lane_counts = match_count + count_lanes(matches), value_count, row_count + count_lanes(is_read)
+    return (rows + weighted, counts, total, row_variance + squares, count_variance, variance, covariance) + lane_counts
+
+
+@compile_helper
+def _is_plain(sample: ScannedSample, vector: Any) -> bool:
+    return vector.lanes == ALL_LANES and vector.position < len(sample.ranks)
+
+
 @compile_helper
 def _add_vectors(
     columns: tuple[ScannedSample, Filters, ValueColumn],
@@ -107,64 +174,48 @@ def _add_vectors(
     read: Any,
     predictor: Predictor,
     vectors: np.ndarray,
-    start: int,
+    index: int,
     staircases: int,
-    sums: Any,
+    residuals: Any,
 ) -> None:
-    """Add the `vectors` of `read`, of which `start` is the first."""
-    (sample, filters, value), cell = columns, np.uint64(read.cell)
+    """Add the `vectors` of `read`, of which `index` is the first."""
+    (sample, filters, _), cell = columns, np.uint64(read.cell)
     control_count, coefficients = len(filters.steps) if window.bin_level >= 0 else 0, predictor.coefficients[cell]
     first_height = coefficients[1] if control_count else 0.0
     for control in range(control_count):
         feature, steps = np.uint64(FIRST_FILTER_FEATURE + 2 * control), filters.steps[control, window.bin_level]
         pair = coefficients[feature], coefficients[feature + np.uint64(1)]
         first_height += fill_staircase(steps, pair, staircases + control * STAIRCASE_BYTES)
-    has_sums, main_vector, pilot_threshold = window.has_sums, read.main_vector, read.pilot_threshold
-    fine_coefficient, main_scale = coefficients[0], 1 / (FRACTIONS[np.uint64(read.level)] - pilot_threshold)
-    rows = counts = total = row_variance = count_variance = variance = covariance = broadcast(0.0)
-    row_count = match_count = value_count = 0
-    for index in range(start, read.stop_vector):
-        location, heights = locate_vector(sample, vectors, index), broadcast(first_height)
-        is_read, matches, fine_shares, coarse_shares = read_times(sample, window, vectors[np.uint64(index)], location)
-        for control, column in enumerate(filters.columns):
-            if column.range_count:
-                staircase = staircases + control * STAIRCASE_BYTES if control < control_count else 0
-                passes, heights = apply_filter(filters, column, location, staircase, heights)
-                matches &= passes
-        predictions = fine_coefficient * fine_shares + heights * coarse_shares
-        row_residuals = select(matches, 1.0 - predictions, -predictions)
-        scale = main_scale if index >= main_vector else 0.0
-        weights = select(is_read, max((read_inverse_sizes(sample, location) - pilot_threshold) * scale, 1.0), 0.0)
-        factors = weights * weights - weights
-        rows += weights * row_residuals
-        row_variance += factors * row_residuals * row_residuals
-        row_count, match_count = row_count + count_lanes(is_read), match_count + count_lanes(matches)
-        if value.address:
-            has_value, values = read_values(value, location, is_read)
-            if has_sums:
-                count_residuals, residuals = select(has_value, row_residuals, 0.0), row_residuals * values
-            else:
-                count_residuals = select(matches & has_value, 1.0, 0.0) - predictions * predictor.substitutes[cell, 0]
-                residuals = select(matches, values, 0.0) - predictions * predictor.substitutes[cell, 1]
-            counts, total = counts + weights * count_residuals, total + weights * residuals
-            count_variance += factors * count_residuals * count_residuals
-            variance += factors * residuals * residuals
-            covariance += factors * residuals * count_residuals
-            value_count += count_lanes(matches & has_value)
-    # These are the first fields of RESIDUALS.
-    addends = (
-        rows,
-        counts,
-        total,
-        row_variance,
-        count_variance,
-        variance,
-        covariance,
-        broadcast(np.float64(match_count) / LANE_COUNT),
+    staircases_end, substitutes = staircases + control_count * STAIRCASE_BYTES, predictor.substitutes[cell]
+    prediction = _Prediction(
+        coefficients[0], first_height, staircases, staircases_end, window.has_sums != 0, substitutes
     )
-    add_lane_sums(sums.totals.ctypes.data, addends)
-    sums.matches[VALUES] += value_count
-    sums.row_count += row_count
+    main_scale, zeros, zero = 1 / (FRACTIONS[np.uint64(read.level)] - read.pilot_threshold), broadcast(0.0), np.int64(0)
+    sums = zeros, zeros, zeros, zeros, zeros, zeros, zeros, zero, zero, zero
+    while index < read.stop_vector:
+        vector, is_main = vectors[np.uint64(index)], index >= read.main_vector
+        weighting = main_scale * is_main, -read.pilot_threshold * main_scale * is_main
+        if not _is_plain(sample, vector) or vector.state == MIXED:
+            location = locate_vector(sample, vectors, index)
+            sums = _add_vector(
+                columns, prediction, location, read_times(sample, window, vector, location), weighting, sums
+            )
+            index += 1
+            continue
+        # Most vectors are whole, copied and in one state, which takes a third fewer instructions.
+        state, stop = vector.state, read.stop_vector if is_main else read.main_vector
+        fields = window.states[np.uint64(state)]
+        times = broadcast(True), unpack_mask(ALL_LANES * (fields[0] > 0)), broadcast(fields[1]), broadcast(fields[2])
+        while (
+            index < stop and vectors[np.uint64(index)].state == state and _is_plain(sample, vectors[np.uint64(index)])
+        ):
+            sums = _add_vector(
+                columns, prediction, locate_copied_vector(sample, vectors, index), times, weighting, sums
+            )
+            index += 1
+    add_lane_sums(residuals.totals.ctypes.data, sums[:7] + (broadcast(np.float64(sums[7]) / LANE_COUNT),))
+    residuals.matches[VALUES] += sums[8]
+    residuals.row_count += sums[9]
 
 
 @compile_helper

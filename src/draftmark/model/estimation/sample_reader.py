@@ -48,12 +48,16 @@ class Location(NamedTuple):
     indices_address: int  # Of the rows' uint32 indices, or 0 if they are consecutive.
     next_first_row: int
     next_indices_address: int
-    is_next_mixed: bool
+
+
+@compile_helper
+def _get_following(vectors: np.ndarray, index: int) -> Any:
+    return vectors[np.uint64(min(index + _PREFETCH_VECTOR_COUNT, len(vectors) - 1))]
 
 
 @compile_helper
 def locate_vector(sample: ScannedSample, vectors: np.ndarray, index: int) -> Location:
-    following = vectors[np.uint64(min(index + _PREFETCH_VECTOR_COUNT, len(vectors) - 1))]
+    following = _get_following(vectors, index)
     position, next_position = np.int64(vectors[np.uint64(index)].position), np.int64(following.position)
     origin = np.int64(sample.row_indices.ctypes.data) - 4 * len(sample.ranks)
     next_address = origin + 4 * next_position if next_position >= len(sample.ranks) else 0
@@ -61,7 +65,18 @@ def locate_vector(sample: ScannedSample, vectors: np.ndarray, index: int) -> Loc
         later = vectors[np.uint64(min(index + 2 * _PREFETCH_VECTOR_COUNT, len(vectors) - 1))]
         prefetch_far(origin + 4 * np.int64(later.position))
     address = origin + 4 * position if position >= len(sample.ranks) else 0
-    return Location(position, address, next_position, next_address, following.state == MIXED)  # type: ignore[arg-type]
+    location = Location(position, address, next_position, next_address)  # type: ignore[arg-type]
+    if following.state == MIXED:
+        _prefetch_codes(np.int64(sample.ranks.ctypes.data), np.int64(4), location)
+    return location
+
+
+@compile_helper
+def locate_copied_vector(sample: ScannedSample, vectors: np.ndarray, index: int) -> Location:
+    """The vector's rows must be consecutive. This has no branch, and prefetches in vain for other rows."""
+    following, no_address = _get_following(vectors, index), np.int64(0)
+    prefetch_far(np.int64(sample.ranks.ctypes.data) + 4 * np.int64(following.position) * (following.state == MIXED))
+    return Location(np.int64(vectors[np.uint64(index)].position), no_address, np.int64(following.position), no_address)  # type: ignore[arg-type]
 
 
 @compile_helper
@@ -107,9 +122,9 @@ def _search_ranges(address: int, first: int, count: int, codes: Vector) -> Mask:
 
 @compile_helper
 def _match_codes(filters: Filters, column: Any, codes: Vector) -> Mask:
-    ranges, item = filters.code_ranges, np.uint64(column.first_range)
     if column.range_count == 1:
-        return (codes >= ranges[item, 0]) & (codes <= ranges[item, 1])
+        return (codes >= column.low) & (codes <= column.high)
+    ranges, item = filters.code_ranges, np.uint64(column.first_range)
     if column.table_address:
         return gather_codes(column.table_address, codes, 1) > 0
     if column.range_count > MAX_COMPARED_RANGE_COUNT:
@@ -181,8 +196,6 @@ def read_times(
 ) -> tuple[Mask, Mask, Vector, Vector]:
     """Return the rows in the window's scan, those in its range, and the two time features."""
     states, is_read, address = window.states, unpack_mask(vector.lanes), np.int64(sample.ranks.ctypes.data)
-    if location.is_next_mixed:
-        _prefetch_codes(address, np.int64(4), location)
     if vector.state != MIXED:
         state = np.uint64(vector.state)
         is_inside = unpack_mask(vector.lanes if states[state, 0] > 0 else 0)

@@ -43,7 +43,7 @@ READ = np.dtype(
     ]
 )
 
-_ALL_LANES = (1 << LANE_COUNT) - 1
+ALL_LANES = (1 << LANE_COUNT) - 1
 _LANE_POSITIONS = np.arange(LANE_COUNT) * LANE_COUNT
 _MIN_DIVIDED_ROW_COUNT = 256  # In a shorter span, finding the vectors' states costs more than reading their times.
 
@@ -115,7 +115,7 @@ def _write_vectors(first: int, index: int, stop_index: int, state: int, vectors:
     """Set `vectors[index:stop_index]` to whole ones from `first` + `index` on. It may overwrite LANE_COUNT more."""
     while index < stop_index:
         words = load_vector(_LANE_POSITIONS.ctypes.data, 0, np.int64) + (first + index) * LANE_COUNT
-        store_vector(vectors.ctypes.data, index, words | (_ALL_LANES << 32 | state << 48))
+        store_vector(vectors.ctypes.data, index, words | (ALL_LANES << 32 | state << 48))
         index += LANE_COUNT
 
 
@@ -126,7 +126,7 @@ def count_vectors(start: int, stop: int) -> int:
 
 @compile_helper
 def _mask_ends(start: int, stop: int, vectors: np.ndarray) -> None:
-    first_lanes, last_lanes = _ALL_LANES << (start & (LANE_COUNT - 1)), _ALL_LANES >> (-stop & (LANE_COUNT - 1))
+    first_lanes, last_lanes = ALL_LANES << (start & (LANE_COUNT - 1)), ALL_LANES >> (-stop & (LANE_COUNT - 1))
     vectors[0].lanes = first_lanes
     vectors[np.uint64(len(vectors) - 1)].lanes = last_lanes & first_lanes if len(vectors) == 1 else last_lanes
 
