@@ -158,8 +158,9 @@ def _add_vector(
                 variance + factors * residuals * residuals,
                 covariance + factors * residuals * count_residuals,
             )
-    lane_counts = match_count + count_lanes(matches), value_count, row_count + count_lanes(is_read)
-    return (rows + weighted, counts, total, row_variance + squares, count_variance, variance, covariance) + lane_counts
+    rows, row_variance = rows + weighted, row_variance + squares
+    match_count, row_count = match_count + count_lanes(matches), row_count + count_lanes(is_read)
+    return rows, counts, total, row_variance, count_variance, variance, covariance, match_count, value_count, row_count
 
 
 @compile_helper
@@ -213,7 +214,7 @@ def _add_vectors(
                 columns, prediction, locate_copied_vector(sample, vectors, index), times, weighting, sums
             )
             index += 1
-    add_lane_sums(residuals.totals.ctypes.data, sums[:7] + (broadcast(np.float64(sums[7]) / LANE_COUNT),))
+    add_lane_sums(residuals.totals.ctypes.data, (*sums[:7], broadcast(np.float64(sums[7]) / LANE_COUNT)))
     residuals.matches[VALUES] += sums[8]
     residuals.row_count += sums[9]
 
