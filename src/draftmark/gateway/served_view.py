@@ -185,7 +185,7 @@ class ServedView:
 
     def get_model_schema(self, schema: TableSchema) -> TableSchema:
         schemas = self._loaded.model_schemas.get(schema.table_id)
-        if schemas is None or schemas[0] is not schema:
+        if schemas is None or (schemas[0] is not schema and schemas[1] is not schema):  # Queries pass both.
             schemas = schema, self._get_table_view(schema).get_model_schema(schema)
             self._loaded.model_schemas[schema.table_id] = schemas
         return schemas[1]
