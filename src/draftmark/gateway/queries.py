@@ -127,7 +127,7 @@ class QueryRunner:
         request = query.request
         min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
         timeout_s = get_timeout_s(request, DEFAULT_WATERMARK_TIMEOUT_S if min_tick else DEFAULT_TIMEOUT_S)
-        if min_tick and min_tick > self._view_cache.latest_view.tick:
+        if min_tick and min_tick > self._view_cache.latest_rows.tick:
             query.backlog_entry.release()
         else:
             # A tiny timeout_ms rules out refinement, but not the one coordinator read that every answer needs.

@@ -518,12 +518,11 @@ class GatewayService:
 
     def _mark_unmodeled_columns(self, schemas: list[TableSchema], request: QueryRequest) -> list[TableSchema]:
         """A plan for the models uses the expressions of the generated columns that are still being fitted."""
-        return [
-            replace(each, unmodeled_columns=self._view_cache.latest_view.get_model_schema(each).unmodeled_columns)
-            if each.generated_columns and request.mode != "exact"
-            else each
-            for each in schemas
-        ]
+        marked = list(schemas)
+        for index, schema in enumerate(schemas if request.mode != "exact" else ()):
+            if names := self._view_cache.latest_rows.get_model_schema(schema).unmodeled_columns:
+                marked[index] = replace(schema, unmodeled_columns=names)
+        return marked
 
     async def _check_added_column(
         self, statement: AddColumn, request: QueryRequest, user: User, backlog_entry: BacklogEntry
@@ -628,7 +627,9 @@ class GatewayService:
             raise
 
 
-async def _plan_select(select: Select, request: QueryRequest, now: datetime, schemas: list[TableSchema]) -> SelectPlan:
+def _plan_select(
+    select: Select, request: QueryRequest, now: datetime, schemas: list[TableSchema]
+) -> Awaitable[SelectPlan]:
     schema, now_us = next(iter(schemas), None), convert_to_microseconds(now)
     plan = partial(plan_select, select, schema, now_us, request.time_zone, schemas[1:], request.mode == "exact")
-    return await run_sql_work(plan, len(request.sql))
+    return run_sql_work(plan, len(request.sql))
