@@ -90,8 +90,11 @@ class _Resolution:
         copies = await self._read_rows(self._replaced_schema, after_tick, tick, [SEQUENCE_COLUMN], And(), filters)
         if (losers := await asyncio.to_thread(self._select_losers, versions, copies)) is None:
             return None
-        predicate, filters = await asyncio.to_thread(self._create_lookup, losers)
-        filters.append(ValueFilter(SEQUENCE_COLUMN, view_integers(losers, SEQUENCE_COLUMN)))
+        filters = [ValueFilter(SEQUENCE_COLUMN, view_integers(losers, SEQUENCE_COLUMN))]
+        predicate: Predicate = And()
+        if self._schema.time_column is None:  # In order of time, the sequence numbers prune row groups as well.
+            predicate, key_filters = await asyncio.to_thread(self._create_lookup, losers)
+            filters = key_filters + filters
         return await self._read_rows(self._schema, self._dropped_tick, tick, None, predicate, filters)
 
     async def _read_rows(

@@ -1,17 +1,19 @@
 """Filters of stored rows by sets of integers that are too large for a predicate."""
 
 from collections.abc import Callable, Iterable
+from functools import cached_property
 from typing import Protocol
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from draftmark.replaced_rows import SEQUENCE_COLUMN
 from draftmark.sql.aggregation import Predicate, RangeCondition
 from draftmark.storage.column_buffers import combine_column, view_column
 
 _PAGE_SIZE = 1 << 24  # In sequence numbers. A segment has fewer rows.
+_SPARE_SLOT_BIT_COUNT = 4  # At most one in 16 other values passes the Bloom filter.
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def view_integers(rows: pa.Table, name: str) -> np.ndarray:
@@ -37,16 +39,30 @@ class ValueFilter:
     def __init__(self, column: str, values: np.ndarray) -> None:
         self.column = column
         self._values = np.sort(values)
+        self._slot_bit_count = len(values).bit_length() + _SPARE_SLOT_BIT_COUNT
+
+    def _compute_slots(self, values: np.ndarray) -> np.ndarray:
+        slots = values.view(np.uint64) * _MULTIPLIER
+        slots >>= np.uint64(64 - self._slot_bit_count)
+        return slots.view(np.int64)
+
+    @cached_property
+    def _is_slot_used(self) -> np.ndarray:
+        """A Bloom filter with one hash. Arrow's `is_in` would build its hash table again for each chunk."""
+        is_used = np.zeros(1 << self._slot_bit_count, np.bool_)
+        is_used[self._compute_slots(self._values)] = True
+        return is_used
 
     def match_bounds(self, minimums: np.ndarray, maximums: np.ndarray) -> np.ndarray:
         return self._values.searchsorted(maximums, "right") > self._values.searchsorted(minimums)
 
     def match_values(self, values: np.ndarray) -> np.ndarray:
-        is_sorted = (values[1:] >= values[:-1]).all()
-        low, high = values[[0, -1]] if is_sorted else (values.min(), values.max())
-        listed = self._values[self._values.searchsorted(low) : self._values.searchsorted(high, "right")]
-        if not is_sorted:
-            return pc.is_in(values, pa.array(listed)).to_numpy(zero_copy_only=False)
+        if not (values[1:] >= values[:-1]).all():
+            is_match = self._is_slot_used.take(self._compute_slots(values))
+            candidates = values[indices := np.flatnonzero(is_match)]
+            is_match[indices] = self._values.take(self._values.searchsorted(candidates), mode="clip") == candidates
+            return is_match
+        listed = self._values[self._values.searchsorted(values[0]) : self._values.searchsorted(values[-1], "right")]
         starts, stops = values.searchsorted(listed), values.searchsorted(listed, "right")
         is_first = np.diff(stops, prepend=0) > 0  # A repeated value has the range of the previous one.
         edges = np.column_stack([starts[is_first], stops[is_first]]).ravel()
