@@ -193,7 +193,7 @@ def test_auto_scans_a_table_whose_models_are_being_rebuilt(open_gateway, shipmen
 
     async def run():
         async with open_gateway() as gateway:
-            monkeypatch.setattr(ServedView, "lacks_models", lambda *arguments: True)
+            monkeypatch.setattr(ServedView, "_lacks_own_models", lambda *arguments: True)
             with pytest.raises(DraftmarkError, match="being rebuilt"):
                 await gateway.execute_statement(QueryRequest(sql, "model"), ADMIN)
             return await gateway.execute_statement(QueryRequest(sql, timeout_ms=120_000), ADMIN)
