@@ -10,10 +10,13 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.bench.freight import FreightGenerator
+from draftmark.bench.offline_models import ModelState, build_models
+from draftmark.bench.query_mix import generate_queries
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval
 from draftmark.sql.execution.executor import execute_select
-from draftmark.sql.parsing.parser import parse_uncached_statement
+from draftmark.sql.execution.row_sources import RowSource
+from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.planning.planner import SelectPlan, plan_select
 
 ROW_COUNT = 4_000_000
@@ -64,7 +67,7 @@ def measure_cpu_s(function: Callable[[], object], call_count: int) -> float:
     return (time.process_time() - start) / call_count
 
 
-def finish_query(plan: SelectPlan, source: FixedSource) -> None:
+def finish_query(plan: SelectPlan, source: RowSource) -> None:
     for _ in execute_select(plan, source).__await__():
         raise AssertionError("the source never suspends")
 
@@ -77,6 +80,37 @@ def print_query_overhead() -> None:
         steps = [partial(parse_uncached_statement, sql), plan_query, partial(finish_query, plan, source)]
         times_us = [round(statistics.median(measure_cpu_s(step, 200) for _ in range(5)) * 1e6) for step in steps]
         print(f"{name}, {group_count} groups: parse, plan, finish = {times_us} us")
+
+
+class EvictingSource:
+    """Returns recorded estimates after evicting the processor's caches, as the models' kernels do."""
+
+    buffer = np.zeros(1 << 20)
+
+    def __init__(self, estimates: GroupEstimates) -> None:
+        self._estimates = estimates
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: object) -> GroupEstimates:
+        self.buffer += 1
+        self.end_s = time.thread_time()
+        return self._estimates
+
+
+def print_mix_overhead() -> None:
+    """Time the last 500 of 6,000 queries, so that the template cache has its hit rate of the first minutes."""
+    schema, models = GENERATOR.schema, build_models(GENERATOR, ModelState("throughput"), 2).open_model_set()
+    for mix in ("standard", "ad_hoc"):
+        times_s = []
+        for index, query in enumerate(generate_queries(GENERATOR, mix, 6000, 1)):
+            sql = query.sql
+            EvictingSource.buffer += index >= 5500
+            start_s = time.thread_time()
+            statement, parsed_s = parse_statement(sql), time.thread_time()
+            plan, planned_s = plan_select(statement, schema, 0, "UTC"), time.thread_time()
+            if index >= 5500:
+                finish_query(plan, source := EvictingSource(models.estimate_groups(plan.aggregations[0], 0.95)))
+                times_s.append((parsed_s - start_s, planned_s - parsed_s, time.thread_time() - source.end_s))
+        print(f"{mix} mix, cold caches: parse, plan, finish = {(np.mean(times_s, 0) * 1e6).round().tolist()} us")
 
 
 def print_scan_times() -> None:
@@ -100,4 +134,5 @@ def print_scan_times() -> None:
 
 if __name__ == "__main__":
     print_query_overhead()
+    print_mix_overhead()
     print_scan_times()

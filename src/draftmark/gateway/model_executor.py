@@ -84,10 +84,11 @@ class ModelExecutor:
                     thread_cost_s += cost_s
                 self._costs_s[shape] = (cost_s + self._costs_s.get(shape, cost_s)) / 2
 
+        self._load.change_load(ESTIMATION_LOAD)
         try:
-            with self._load.add_load(ESTIMATION_LOAD):
-                return await self._run_by_cost(run_query, expected_cost_s, effort, backlog_entry, find_max_cost_s)
+            return await self._run_by_cost(run_query, expected_cost_s, effort, backlog_entry, find_max_cost_s)
         finally:
+            self._load.change_load(-ESTIMATION_LOAD)
             self._load.exclude_thread_time(thread_cost_s)
             self.effort_controller.record_thread_time(thread_cost_s)
 

@@ -46,7 +46,7 @@ def raise_row_errors(interval: Interval, requires_exact: bool, max_absolute_erro
 
     The error is infinite if the value may or may not be NULL. Return the largest of `errors`.
     """
-    assert len(errors) == len(interval.estimate)
+    assert len(errors) == len(interval.estimate) >= (0 if interval.may_be_null is None else len(interval.may_be_null))
     native = convert_to_native(interval, requires_exact)
     return raise_relative_errors(*locate_interval(native), float(max_absolute_error), errors)
 

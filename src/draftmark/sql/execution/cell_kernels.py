@@ -110,23 +110,41 @@ def has_misleading_cell(cells: IntervalBuffers, may_be_null: np.ndarray, allows_
     return False
 
 
+@_compile_helper
+def _raise_errors(cells: IntervalBuffers, max_absolute_error: float, errors: np.ndarray) -> None:
+    for row in range(len(errors)):
+        half_width = _compute_half_width(cells, row)
+        ratio = half_width / abs(_load_number(cells[0], row, 0.0))
+        ratio = ratio if half_width > max_absolute_error else 0.0
+        is_unknown = (half_width == np.inf) | (_is_null(cells[0], row) and not _has_three_nulls(cells, row))
+        ratio = np.inf if is_unknown else ratio
+        errors[row] = ratio if ratio > errors[row] else errors[row]
+
+
+@_compile_helper
+def _fix_layout(cells: IntervalBuffers, is_float: int) -> IntervalBuffers:
+    """Return `cells` with constants for their type and lack of NULLs, so that a loop over them is vectorized."""
+    zero, is_float = np.int64(0), np.int64(is_float)  # type: ignore[assignment]
+    return (cells[0][0], zero, zero, is_float), (cells[1][0], zero, zero, is_float), (cells[2][0], zero, zero, is_float)  # type: ignore[return-value]
+
+
 @_compile_kernel
 def raise_relative_errors(
     cells: IntervalBuffers, may_be_null: np.ndarray, max_absolute_error: float, errors: np.ndarray
 ) -> float:
-    """Raise each of `errors` to the relative error of its cell, and return the largest."""
-    max_error = 0.0
-    for row in range(len(errors)):
-        half_width, error = _compute_half_width(cells, row), errors[row]
-        if half_width == np.inf or _is_marked(may_be_null, row):
-            error = np.inf
-        elif _is_null(cells[0], row):
-            error = error if _has_three_nulls(cells, row) else np.inf
-        elif half_width > max_absolute_error:
-            ratio = half_width / abs(_load_number(cells[0], row, 0.0))
-            error = ratio if ratio > error else error
-        errors[row], max_error = error, max(max_error, error)
-    return max_error
+    """Raise each of the contiguous `errors` to the relative error of its cell, and return the largest."""
+    if cells[0][1] or cells[1][1] or cells[2][1] or not cells[0][3] == cells[1][3] == cells[2][3]:
+        _raise_errors(cells, max_absolute_error, errors)
+    elif cells[0][3]:
+        _raise_errors(_fix_layout(cells, 1), max_absolute_error, errors)
+    else:
+        _raise_errors(_fix_layout(cells, 0), max_absolute_error, errors)
+    for row in range(len(may_be_null)):
+        errors[row] = np.inf if may_be_null[row] else errors[row]
+    bits, max_bits = errors.view(np.int64), np.int64(0)  # They sort as the floats do, and their maximum vectorizes.
+    for row in range(len(bits)):
+        max_bits = max(max_bits, bits[row])
+    return np.int64(max_bits).view(np.float64)  # type: ignore[return-value]
 
 
 @_compile_kernel
@@ -193,6 +211,8 @@ def raise_rank_errors(
         excess = ahead_reach + _load_reach(cells, may_be_null, row, is_descending)
         if excess > 0:
             errors[row] = max(errors[row], min(excess / min_magnitude, max_error) if is_relative else np.inf)
+    if not (cells[0][1] or len(may_be_null)):
+        return
     # A NULL on the side where NULLs do not belong changes places with any value on the other side.
     null_side, value_side = (ahead, behind) if is_nulls_first else (behind, ahead)
     has_value = has_misplaced_null = False
