@@ -1,5 +1,7 @@
 # Caching statements without their filter
 
+[sql-layer-cost.md](sql-layer-cost.md) replaced the filter's parser with templates of conjuncts, and binds literals directly.
+
 **Problem.** Parsing and planning took 0.55 to 0.6 ms a query in a loop, and 1.1 ms with the processor's caches flushed
 between queries, as they are in a gateway.
 
