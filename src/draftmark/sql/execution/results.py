@@ -1,7 +1,7 @@
 """Builds the result table of a query from the frame of its outermost stage."""
 
+from dataclasses import dataclass
 from itertools import chain
-from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +16,8 @@ _FLAG_TYPE = MAY_BE_EMPTY_FIELD.type
 _DECIMAL_TYPES = (pa.Decimal128Array, pa.Decimal256Array)
 
 
-class SelectResult(NamedTuple):
+@dataclass(slots=True)
+class SelectResult:
     """`max_relative_error` is the largest relative error of a cell in `table`, or of a selection in any stage."""
 
     table: pa.Table
