@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from draftmark.bench.simulated_cluster import group_delta_shards
 from draftmark.model.coding.synopsis_format import decode_synopsis
@@ -40,9 +41,12 @@ class PlanFiles(NamedTuple):
 
 
 class _Simulation:
-    def __init__(self, generator, settings, host_count, seed):
-        self.generator, self.schema, self.settings, self.host_count = generator, generator.schema, settings, host_count
-        self.reporter_count = len(group_delta_shards(list(range(host_count)), host_count))
+    def __init__(self, generator, settings, host_count, seed, has_one_reporter):
+        self.planned_reporter_count = len(group_delta_shards(list(range(host_count)), host_count))
+        self.reporter_count = 1 if has_one_reporter else self.planned_reporter_count
+        lossless_share = settings.lossless_report_share * self.reporter_count / self.planned_reporter_count
+        self.generator, self.schema, self.host_count = generator, generator.schema, host_count
+        self.settings = replace(settings, lossless_report_share=lossless_share)
         self.tick_row_count = min(_MAX_TICK_ROW_COUNT, -(-generator.total_row_count // _MIN_TICK_COUNT))
         self.seed, self.costs, self.shared = seed, Counter(), None
 
@@ -82,7 +86,7 @@ class _Simulation:
                 chunks, seed = self.read_rows(range(row_count), reporter, rate), self.derive_seed(row_count, reporter)
                 pilot.add_report(report := pilots.fit_pilot_report(schema, row_count, chunks, seed, settings))
                 self.costs["traffic", "pilots"] += len(report)
-            scope = pilots.PlanScope(row_count, self.host_count, self.reporter_count)
+            scope = pilots.PlanScope(row_count, self.host_count, self.planned_reporter_count)
             data, window_row_count, _ = pilots.create_plan_file(
                 pilot, scope, self.shared and self.shared.plan, settings
             )
@@ -152,10 +156,14 @@ def _write_files(rows, is_closed):
     return _simulation.write_files(rows, is_closed), _simulation.costs
 
 
-def simulate_stream(generator, settings, host_count, process_count, stop_row=None, seed=0):
-    """Return the files of each plan after the first `stop_row` rows, and the costs by (unit, kind)."""
+def simulate_stream(generator, settings, host_count, process_count, stop_row=None, seed=0, has_one_reporter=False):
+    """Return the files of each plan after the first `stop_row` rows, and the costs by (unit, kind).
+
+    With `has_one_reporter`, one report has all rows of a job, under the plan and precision of `host_count` hosts.
+    Rounding adds the same variance for each row, so the files are equivalent, but the costs are far lower.
+    """
     global _simulation
-    _simulation = simulation = _Simulation(generator, settings, host_count, seed)
+    _simulation = simulation = _Simulation(generator, settings, host_count, seed, has_one_reporter)
     all_files, start, stop_row = [], 0, stop_row or generator.total_row_count
     while start < stop_row:
         planned_row_count = max(start, min(simulation.tick_row_count, stop_row))

@@ -111,11 +111,14 @@ def save_settled(output_directory, table, seed, row_count, thread_count, assignm
 @click.option("--processes", "process_count", default=4)
 @click.option("--stop", "stop_share", default=1.0, help="The share of the rows after which the stream stops.")
 @click.option("--set", "assignments", multiple=True, help="NAME=VALUE of a field of FittingSettings.")
-def save_streaming(output_directory, table, seed, row_count, host_count, process_count, stop_share, assignments):
+@click.option("--one-reporter", "has_one_reporter", is_flag=True, help="Equivalent files, without the hosts' costs.")
+def save_streaming(
+    output_directory, table, seed, row_count, host_count, process_count, stop_share, assignments, has_one_reporter
+):
     """Simulate the stream, and save the encoded files that are live at its end."""
     generator, start = create_suite_generator(DatasetSpec(table, seed, int(row_count), "arrival")), time.monotonic()
     settings, stop_row = parse_settings(assignments), int(stop_share * generator.total_row_count)
-    all_files, costs = simulate_stream(generator, settings, host_count, process_count, stop_row)
+    all_files, costs = simulate_stream(generator, settings, host_count, process_count, stop_row, 0, has_one_reporter)
     print(f"{format_costs(costs, generator.schema, stop_row)}\n{time.monotonic() - start:.1f} s")
     suffix = f"-at{stop_share:g}" if stop_share < 1 else ""
     name = f"{table}-{seed}-{row_count / 1e6:g}M-streaming{host_count}{suffix}{_FILES_SUFFIX}"
