@@ -41,8 +41,12 @@ class Workload:
         self.generator = create_suite_generator(dataset)
         self.schema = self.generator.schema
         self.raw_bytes = dataset.total_row_count * self.schema.raw_row_bytes
-        self.queries = _load_queries(dataset, cache_directory / "queries")
-        self.truths = _load_truths(self.generator, self.queries, thread_count, cache_directory / "truth")
+        self.queries, self.truths, self._truth_options = [], [], (thread_count, cache_directory / "truth")
+        self.add_queries(_load_queries(dataset, cache_directory / "queries"))
+
+    def add_queries(self, queries):
+        self.queries += queries
+        self.truths += _load_truths(self.generator, queries, *self._truth_options)
 
 
 def _choose_query_counts(dataset):

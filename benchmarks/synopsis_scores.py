@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from benchmarks.model_comparison import TUNING_SEED, Workload, format_summary, score_estimator
 from benchmarks.synopsis_builder import load_synopses
-from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import DEFAULT_EFFORT, ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.synopsis.parts import Grid, Tier
@@ -69,7 +68,7 @@ def main(cache_directory, path, table, seed, row_count, budgets, is_sample_alone
     synopses = [remove_models(each) if is_sample_alone else each for each in load_synopses(path) if each.row_count]
     model_set = store_synopses(workload.schema, synopses)
     for budget in budgets:
-        estimator = BudgetedEstimator(model_set, Effort(sampled_row_budget=budget))
+        estimator = BudgetedEstimator(model_set, DEFAULT_EFFORT.reduce_budget(budget))
         scores = score_estimator(workload, estimator, process_count=process_count)
         print(format_summary({f"budget {budget:g}": scores}, has_details))
         print(f"Mean sampled rows read: {np.mean(scores['read_rows']):,.0f}", flush=True)

@@ -76,6 +76,12 @@ def test_unread_cell_gets_the_error_of_the_models_in_the_read_cells():
     assert estimate_counts(*create_filtered_cells(21), intervals)[-1] == pytest.approx(27_500, rel=0.01)
 
 
+@pytest.mark.parametrize("row_count", [5000, 50_000])
+def test_unread_cell_gets_the_ratio_of_strongly_dependent_filters(row_count):
+    intervals = [describe_total(row_count, 100)] * 20 + [(25_000, 0, 1e6, np.inf)]
+    assert estimate_counts(*create_filtered_cells(21), intervals)[-1] == pytest.approx(row_count, rel=0.01)
+
+
 def test_slices_without_bins_get_the_pass_rates_of_the_other_slices_of_their_cell():
     cells, totals, predictor = create_filtered_cells(21)
     rates = np.append(np.linspace(0.3, 0.7, 20), 0.65)  # Of the first filter. The table's is 0.5.

@@ -1,7 +1,7 @@
 """The estimate: the models' integral, moved toward the unbiased total as far as that is precise, within the interval.
 
 The integral takes filters as independent, and cut bins as shaped like the table's. The relative error of that is
-regressed across the cells of a pass on their own pass rates, as in the Fay-Herriot model of small areas. What the
+regressed across the cells of a pass on their pass rates and means, as in the Fay-Herriot model of small areas. What the
 regression leaves has a spread, which weighs it against each cell's total. The intervals depend on none of this.
 journal/synopsis-estimate.md has the measurements behind the constants.
 """
@@ -16,22 +16,22 @@ from draftmark.model.estimation.intervals import CENTER, LOWER, MEAN, UPPER, VAR
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
-_PRIOR_SPREAD = 0.015  # It weighs as much as one precise cell.
+_PRIOR_SPREAD = 0.008  # It weighs as much as one precise cell.
 _TYPICAL_SPREAD = 0.03
-_UNBINNED_VARIANCE_FACTOR = 10.0  # The squared spread of a cell without any bins exceeds a binned one's by this factor.
+_UNBINNED_VARIANCE_FACTOR = 6.0  # The squared spread of a cell without any bins exceeds a binned one's by this factor.
 _COEFFICIENT_SPREAD = 0.7
 _OUTLIER_SCORE = 2.0  # A cell that is more standard deviations from the regression counts less, and trusts it less.
 _MAX_LEVERAGE = 0.95
 _MAX_FITTED_VARIANCE = 0.1**2
 _UNREAD_VARIANCE = 1e6
-_MAX_FITTED_CELL_COUNT = 320
+_MAX_FITTED_CELL_COUNT = 200
 _MAX_FILTER_COUNT = 4
 _ODDS_RATIOS = (1 / 6, 6.0)
-_ITERATION_COUNT = 3
+_ITERATION_COUNT = 2
 _ERROR_MARGIN = 0.995  # Of `max_error`. It allows for the rounding of counts.
-_ERROR, _VARIANCE, _SCALE = range(3)  # The model's error in a cell is relative to its scale.
-_TRUST, _SPREAD_FACTOR, _SQUARE, _REGRESSORS = range(2, 6)
-_IS_UNBINNED, _IS_BINNED, _RATE_ERROR, _FIRST_FILTER_REGRESSOR = range(4)
+_MAX_CORRECTION = 1.9  # A relative difference of 2 is an infinite ratio.
+_ERROR, _VARIANCE, _TRUST, _SPREAD_FACTOR, _SQUARE, _REGRESSORS = range(6)  # The fields of a fitted cell.
+_IS_UNBINNED, _IS_BINNED, _UNBINNED_SHARE, _RATE_ERROR, _FIRST_FILTER_REGRESSOR = range(5)
 
 
 @compile_helper
@@ -48,36 +48,44 @@ def _compute_joint_gain(first: float, second: float, odds_ratio: float) -> float
 
 
 @compile_helper
-def _fill_regressors(
-    cell: Any, totals: np.ndarray, target: int, rates: np.ndarray, regressors: np.ndarray
-) -> tuple[int, float]:
-    """`totals` are the cell's [feature, total]. Without bins, it has only an intercept of its own.
-
-    Return the number of regressors that are set, and the share of the rows that lack bins. The others stand for 0.
-    """
-    if not (cell.feature_count > 1 and totals[1, ROWS] > 0):
-        regressors[_IS_UNBINNED] = 1.0
-        return _IS_UNBINNED + 1, 1.0
-    moment, count, row_rate = SUM if target >= SUM and totals[1, SUM] > 0 else ROWS, _FIRST_FILTER_REGRESSOR, 1.0
-    for index in range(len(rates)):
-        feature = FIRST_FILTER_FEATURE + 2 * index
-        row_rate *= max(totals[feature, ROWS] / totals[1, ROWS], 1e-4)
-        rates[index] = rate = min(max(totals[feature, moment] / totals[1, moment], 0.01), 1.0)
-        regressors[count] = min(max(totals[feature + 1, moment] / totals[1, moment], 0.0) / (2 * rate), 2.0)
-        regressors[count + 1] = regressors[count] * (2 * rate - 1)
-        count += 2
-        for other in range(index):
-            for odds_ratio in _ODDS_RATIOS:
-                regressors[count] = _compute_joint_gain(rate, rates[other], odds_ratio)
-                count += 1
-    # The integral gives slices without bins the pass rates of the table, but those of the cell are more probable.
-    regressors[_RATE_ERROR] = _compute_relative_difference(row_rate, cell.model[ROWS] / cell.range_rows)
-    regressors[_IS_UNBINNED], regressors[_IS_BINNED] = 0.0, 1.0
-    return count, 1 - min(totals[1, ROWS] / max(totals[0, ROWS], cell.range_rows), 1.0)
+def _count_regressors(filter_count: int) -> int:
+    return _FIRST_FILTER_REGRESSOR + 4 * filter_count + (len(_ODDS_RATIOS) + 1) * filter_count * (filter_count - 1) // 2
 
 
 @compile_helper
-def _compute_spread_factor(unbinned_share: float, has_binned_cells: bool) -> float:
+def _fill_regressors(cell: Any, totals: np.ndarray, filters: np.ndarray, regressors: np.ndarray) -> int:
+    """`totals` are the cell's [feature, total], and `filters` is scratch space [filter, 2].
+
+    Return the number of regressors that are set. The others stand for 0. Without bins, a cell has only an intercept.
+    """
+    if not (cell.feature_count > 1 and totals[1, ROWS] > 0):
+        regressors[_IS_UNBINNED] = 1.0
+        return _IS_UNBINNED + 1
+    count, joint_rate, inverse_row_count = _FIRST_FILTER_REGRESSOR, 1.0, 1 / totals[1, ROWS]
+    for index in range(len(filters)):
+        feature = FIRST_FILTER_FEATURE + 2 * index
+        rate = min(max(totals[feature, ROWS] * inverse_row_count, 1e-4), 1.0)
+        joint_rate, rate = joint_rate * rate, max(rate, 0.003)
+        # The share by which the filter changes the mean of the value.
+        shift = min(max(totals[feature, SUM] / (rate * totals[1, SUM]) - 1, -2.0), 2.0) if totals[1, SUM] else 0.0
+        cut_share = min(max(totals[feature + 1, ROWS] * inverse_row_count, 0.0) / (2 * rate), 2.0)
+        regressors[count], regressors[count + 1] = cut_share, cut_share * (2 * rate - 1)
+        regressors[count + 2], regressors[count + 3] = shift, np.log(rate)
+        filters[index, 0], filters[index, 1], count = rate, shift, count + 4
+        for other in range(index):
+            regressors[count], count = shift * filters[other, 1], count + 1
+            for odds_ratio in _ODDS_RATIOS:
+                regressors[count], count = _compute_joint_gain(rate, filters[other, 0], odds_ratio), count + 1
+    # The integral gives slices without bins the pass rates of the table, but those of the cell are more probable.
+    regressors[_RATE_ERROR] = _compute_relative_difference(joint_rate, cell.model[ROWS] / cell.range_rows)
+    regressors[_UNBINNED_SHARE] = 1 - min(totals[1, ROWS] / max(totals[0, ROWS], cell.range_rows), 1.0)
+    regressors[_IS_UNBINNED], regressors[_IS_BINNED] = 0.0, 1.0
+    return count
+
+
+@compile_helper
+def _compute_spread_factor(regressors: np.ndarray, has_binned_cells: bool) -> float:
+    unbinned_share = 1.0 if regressors[_IS_UNBINNED] else regressors[_UNBINNED_SHARE]
     return 1 + _UNBINNED_VARIANCE_FACTOR * unbinned_share**2 * has_binned_cells
 
 
@@ -138,8 +146,11 @@ def _fit_errors(rows: np.ndarray, counts: np.ndarray, matrix: np.ndarray, coeffi
 
 @compile_helper
 def _compute_model(cell: Any, substitutes: np.ndarray, target: int) -> float:
-    total = cell.resolved[target] + cell.model[target]
-    return total + substitutes[target - VALUES] * cell.model[UNSUMMED] if target != ROWS else total
+    if target == ROWS:
+        return cell.resolved[ROWS] + cell.model[ROWS]
+    count = cell.resolved[VALUES] + cell.model[VALUES] + substitutes[0] * cell.model[UNSUMMED]
+    total = cell.resolved[SUM] + cell.model[SUM] + substitutes[1] * cell.model[UNSUMMED]
+    return count if target == VALUES else total if target == SUM else total / count
 
 
 @compile_helper
@@ -160,42 +171,61 @@ def _clip_estimate(estimate: float, low: float, high: float, max_error: float) -
 
 
 @compile_helper
-def _measure_errors(
-    cells: np.ndarray,
-    substitutes: np.ndarray,
-    targets: np.ndarray,
-    quantile: float,
-    max_error: float,
-    results: np.ndarray,
-    indices: np.ndarray,
-    errors: np.ndarray,
+def _list_open_cells(
+    cells: np.ndarray, targets: np.ndarray, max_error: float, results: np.ndarray, indices: np.ndarray
 ) -> int:
-    """List the cells whose estimates can improve in `indices`, and return their number. Clip the others' estimates.
-
-    Fill `errors[index in targets, (_ERROR, _VARIANCE, _SCALE), index in indices]`. An unknown variance is infinite.
-    """
+    """List the cells whose estimates can improve in `indices`, and return their number. Clip the others' estimates."""
     count = 0
     for cell in range(len(cells)):
         _prefetch_cell(cells, results, cell + PREFETCH_ITEM_COUNT)
-        is_read = results[cell, ROWS, VARIANCE] != np.inf
-        if not is_read and cells[cell].feature_count <= 1:
-            for target in targets:
-                result = results[cell, target]
-                result[CENTER] = _clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
+        if results[cell, ROWS, VARIANCE] != np.inf or cells[cell].feature_count > 1:
+            indices[count], count = cell, count + 1
             continue
-        for index, target in enumerate(targets):
-            result, model = results[cell, target], _compute_model(cells[cell], substitutes[cell], min(target, SUM))
-            model = model / _compute_model(cells[cell], substitutes[cell], VALUES) if target == MEAN else model
-            half_width = (result[UPPER] - result[LOWER]) / 2
-            scale = max(abs(model) / 2 + abs(result[CENTER]) / 2, half_width / quantile if is_read else 0.0)
-            variance = result[VARIANCE] / scale**2
-            variance = variance if variance < _UNREAD_VARIANCE else _UNREAD_VARIANCE
-            variance = max(variance, (half_width / scale / quantile / 2) ** 2)
-            is_known = (0 < half_width < np.inf) & (0 < abs(model) < np.inf)
-            errors[index, _ERROR, count], errors[index, _SCALE, count] = (result[CENTER] - model) / scale, scale
-            errors[index, _VARIANCE, count] = variance if is_known else np.inf
-        indices[count], count = cell, count + 1
+        for target in targets:
+            result = results[cell, target]
+            result[CENTER] = _clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
     return count
+
+
+@compile_helper
+def _get_variance(result: np.ndarray, quantile: float) -> float:
+    """A wide interval shows that a small sample has underestimated its variance."""
+    return max(result[VARIANCE], ((result[UPPER] - result[LOWER]) / quantile / 4) ** 2)
+
+
+@compile_helper
+def _compute_scale(result: np.ndarray, model: float, quantile: float) -> float:
+    half_width = (result[UPPER] - result[LOWER]) / 2 if result[VARIANCE] < np.inf else 0.0
+    return max(abs(model) / 2 + abs(result[CENTER]) / 2, half_width / quantile)
+
+
+@compile_helper
+def _measure_error(result: np.ndarray, model: float, quantile: float) -> tuple[float, float]:
+    """Return the relative error of `model` and its variance, which is infinite if the estimate cannot improve."""
+    if not (0 < result[UPPER] - result[LOWER] < np.inf and 0 < abs(model) < np.inf):
+        return 0.0, np.inf
+    if model * result[CENTER] > 0:
+        error, slope = _compute_relative_difference(result[CENTER], model), 4 * model / (result[CENTER] + model) ** 2
+    else:
+        slope = 1 / _compute_scale(result, model, quantile)
+        error = (result[CENTER] - model) * slope
+    variance = _get_variance(result, quantile) * slope * slope
+    return error, variance if variance < _UNREAD_VARIANCE else _UNREAD_VARIANCE
+
+
+@compile_helper
+def _combine_estimates(result: np.ndarray, model: float, error: float, spread: float, quantile: float) -> float:
+    """Correct `model` by its predicted relative `error` of variance `spread`, and weigh it against `result`."""
+    if model * result[CENTER] > 0:
+        error = min(max(error, -_MAX_CORRECTION), _MAX_CORRECTION)
+        prediction = model * (2 + error) / (2 - error)
+        scale = abs(prediction)
+    else:
+        scale = _compute_scale(result, model, quantile)
+        prediction = model + (abs(model) / 2 + abs(result[CENTER]) / 2) * error
+    variance, residual = _get_variance(result, quantile) / scale / scale, (result[CENTER] - prediction) / scale
+    variance = variance if variance < _UNREAD_VARIANCE else _UNREAD_VARIANCE
+    return result[CENTER] - scale * residual * variance / max(spread + variance, (residual / _OUTLIER_SCORE) ** 2)
 
 
 @compile_kernel
@@ -223,32 +253,35 @@ def choose_estimates(
     results: np.ndarray,
 ) -> None:
     """Replace the CENTER of `targets` in `results`."""
-    indices, all_errors = np.empty(len(cells), np.int64), np.empty((len(targets), _SCALE + 1, len(cells)))
-    count = _measure_errors(cells, predictor.substitutes, targets, quantile, max_error, results, indices, all_errors)
-    rates = np.empty(min(feature_totals.shape[1] // 2 - (feature_totals.shape[1] > 1), _MAX_FILTER_COUNT))
-    size = _FIRST_FILTER_REGRESSOR + len(rates) * (len(rates) + 1)
-    coefficients, regressors, matrix = np.empty(size), np.empty(size), np.empty((size + 1, size))
-    for position, target in enumerate(targets):
-        errors = all_errors[position]
-        fitted = _choose_fitted_cells(errors[_VARIANCE][:count])
+    indices = np.empty(len(cells), np.int64)
+    indices = indices[: _list_open_cells(cells, targets, max_error, results, indices)]
+    filters = np.empty((min(feature_totals.shape[1] // 2 - (feature_totals.shape[1] > 1), _MAX_FILTER_COUNT), 2))
+    size = _count_regressors(len(filters))
+    regressors, lengths = np.empty((len(indices), size)), np.empty(len(indices), np.int64)
+    for index, cell in enumerate(indices):
+        lengths[index] = _fill_regressors(cells[cell], feature_totals[cell], filters, regressors[index])
+    coefficients, matrix = np.empty(size), np.empty((size + 1, size))
+    models, errors, variances = np.empty(len(indices)), np.empty(len(indices)), np.empty(len(indices))
+    for target in targets:
+        for index, cell in enumerate(indices):
+            _prefetch_cell(cells, results, indices[min(index + PREFETCH_ITEM_COUNT, len(indices) - 1)])
+            models[index] = _compute_model(cells[cell], predictor.substitutes[cell], target)
+            errors[index], variances[index] = _measure_error(results[cell, target], models[index], quantile)
+        fitted = _choose_fitted_cells(variances)
         rows, counts, has_bins = np.ones((len(fitted), _REGRESSORS + size)), np.empty_like(fitted), False
-        for index, item in enumerate(fitted):
-            row, cell = rows[index], indices[item]
-            row[_ERROR], row[_VARIANCE] = errors[_ERROR, item], errors[_VARIANCE, item]
-            counts[index], row[_SPREAD_FACTOR] = _fill_regressors(
-                cells[cell], feature_totals[cell], target, rates, row[_REGRESSORS:]
-            )
-            has_bins |= row[_SPREAD_FACTOR] < 1
-        for row in rows:
-            row[_SPREAD_FACTOR] = _compute_spread_factor(row[_SPREAD_FACTOR], has_bins)
+        for index in fitted:
+            has_bins |= lengths[index] > 1
+        for position, index in enumerate(fitted):
+            row, counts[position] = rows[position], lengths[index]
+            row[_ERROR], row[_VARIANCE] = errors[index], variances[index]
+            row[_SPREAD_FACTOR] = _compute_spread_factor(regressors[index], has_bins)
+            for item in range(lengths[index]):
+                row[_REGRESSORS + item] = regressors[index, item]
         spread = _fit_errors(rows, counts, matrix, coefficients)
-        for index, cell in enumerate(indices[:count]):
-            _prefetch_cell(cells, results, indices[min(index + PREFETCH_ITEM_COUNT, count - 1)])
-            result, variance = results[cell, target], errors[_VARIANCE, index]
-            if variance != np.inf:
-                length, unbinned_share = _fill_regressors(cells[cell], feature_totals[cell], target, rates, regressors)
-                residual = errors[_ERROR, index] - _sum_products(regressors[:length], coefficients)
-                total = spread * _compute_spread_factor(unbinned_share, has_bins) + variance
-                total = max(total, (residual / _OUTLIER_SCORE) ** 2)
-                result[CENTER] -= errors[_SCALE, index] * residual * variance / total
+        for index, cell in enumerate(indices):
+            result = results[cell, target]
+            if variances[index] != np.inf:
+                error = _sum_products(regressors[index, : lengths[index]], coefficients)
+                own_spread = spread * _compute_spread_factor(regressors[index], has_bins)
+                result[CENTER] = _combine_estimates(result, models[index], error, own_spread, quantile)
             result[CENTER] = _clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
