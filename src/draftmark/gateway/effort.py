@@ -86,4 +86,4 @@ class EffortController:
         if (budget := self.sampled_row_budget) >= effort.sampled_row_budget:
             return effort
         contender_count = budget / _SAMPLED_ROWS_PER_CONTENDER if may_omit_contenders else math.inf
-        return effort._replace(sampled_row_budget=budget, max_contender_count=contender_count)
+        return effort.reduce_budget(budget)._replace(max_contender_count=contender_count)

@@ -223,7 +223,8 @@ def estimate_frequent_values(evaluation: Evaluation, top: TopGroups) -> GroupEst
     totals, highs = _bound_totals(evaluation, top, indices, len(ids) + 1, addends, weights, max_weighted)
     others, candidates = np.split(totals[:-1].argsort(), [max(len(ids) - count, 0)])
     other_high = highs[others].max(initial=highs[-1])  # The last stands for the values without sampled rows.
-    if len(candidates) < top.group_count or other_high >= totals[candidates[-top.group_count]]:
+    is_repeated = aggregation.miss_rate_share < 1  # It passed at the full miss rate. `selection_error` has the rest.
+    if len(candidates) < top.group_count or (other_high >= totals[candidates[-top.group_count]] and not is_repeated):
         return None
     ranges = tuple((value, value + 1) for value in np.sort(ids[candidates]).tolist())
     predicate = And((aggregation.predicate, RangeCondition(name, ranges, matches_null=True)))
