@@ -6,6 +6,7 @@ import numpy as np
 
 from draftmark.model.estimation.cell_state import FIRST_FILTER_FEATURE, ROWS, SUM, UNSUMMED, VALUES, Predictor
 from draftmark.model.estimation.cholesky import solve_in_place
+from draftmark.model.estimation.intervals import compute_substitutes
 from draftmark.model.estimation.pilot import PILOT_MATCHES, PILOT_ROW_COUNT, PILOT_SUM, PILOT_VALUES, PILOT_WEIGHT
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
@@ -58,10 +59,8 @@ def fill_priors(
     for index in range(len(cells)):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
         cell, totals = cells[index], feature_totals[index]
-        summed_rows = cell.model[ROWS] - cell.model[UNSUMMED] + cell.resolved[ROWS]
         value_count, total = cell.model[VALUES] + cell.resolved[VALUES], cell.model[SUM] + cell.resolved[SUM]
-        predictor.substitutes[index, 0] = min((value_count + 1) / (summed_rows + 1), 1.0)
-        predictor.substitutes[index, 1] = (total + mean) / (summed_rows + 1)
+        predictor.substitutes[index, 0], predictor.substitutes[index, 1] = compute_substitutes(cell, mean)
         scale = abs(total + mean) / (value_count + 1) if has_one_sign else magnitude
         inverse_scales[index] = inverse_scale = 1 / max(scale, 1e-3 * magnitude, 1e-300)
         sum_weight = 0.0

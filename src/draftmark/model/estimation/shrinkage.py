@@ -12,7 +12,7 @@ import numpy as np
 
 from draftmark.model.estimation.cell_state import FIRST_FILTER_FEATURE, ROWS, SUM, UNSUMMED, VALUES, Predictor
 from draftmark.model.estimation.cholesky import solve_in_place, substitute_forward
-from draftmark.model.estimation.intervals import CENTER, LOWER, MEAN, UPPER, VARIANCE
+from draftmark.model.estimation.intervals import CENTER, LOWER, MEAN, UPPER, VARIANCE, clip_estimate
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
@@ -28,7 +28,7 @@ _MAX_FITTED_CELL_COUNT = 200
 _MAX_FILTER_COUNT = 4
 _ODDS_RATIOS = (1 / 6, 6.0)
 _ITERATION_COUNT = 2
-_ERROR_MARGIN = 0.995  # Of `max_error`. It allows for the rounding of counts.
+_MAX_QUANTILE = 2.25  # Hard limits clip wider intervals, whose widths then say less about a deviation.
 _MAX_CORRECTION = 1.9  # A relative difference of 2 is an infinite ratio.
 _ERROR, _VARIANCE, _TRUST, _SPREAD_FACTOR, _SQUARE, _REGRESSORS = range(6)  # The fields of a fitted cell.
 _IS_UNBINNED, _IS_BINNED, _UNBINNED_SHARE, _RATE_ERROR, _FIRST_FILTER_REGRESSOR = range(5)
@@ -161,16 +161,6 @@ def _prefetch_cell(cells: np.ndarray, results: np.ndarray, cell: int) -> None:
 
 
 @compile_helper
-def _clip_estimate(estimate: float, low: float, high: float, max_error: float) -> float:
-    """Where possible, keep both bounds within `max_error` of the estimate."""
-    error, near, far = _ERROR_MARGIN * max_error, max(low, -high), max(high, -low)
-    smallest, largest = max(far / (1 + error), near), min(near / max(1 - error, 0.0), far)
-    if near > 0 and smallest <= largest:
-        low, high = (smallest, largest) if low > 0 else (-largest, -smallest)
-    return min(max(estimate, low), high)
-
-
-@compile_helper
 def _list_open_cells(
     cells: np.ndarray, targets: np.ndarray, max_error: float, results: np.ndarray, indices: np.ndarray
 ) -> int:
@@ -183,7 +173,7 @@ def _list_open_cells(
             continue
         for target in targets:
             result = results[cell, target]
-            result[CENTER] = _clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
+            result[CENTER] = clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
     return count
 
 
@@ -253,7 +243,7 @@ def choose_estimates(
     results: np.ndarray,
 ) -> None:
     """Replace the CENTER of `targets` in `results`."""
-    indices = np.empty(len(cells), np.int64)
+    indices, quantile = np.empty(len(cells), np.int64), min(quantile, _MAX_QUANTILE)
     indices = indices[: _list_open_cells(cells, targets, max_error, results, indices)]
     filters = np.empty((min(feature_totals.shape[1] // 2 - (feature_totals.shape[1] > 1), _MAX_FILTER_COUNT), 2))
     size = _count_regressors(len(filters))
@@ -284,4 +274,4 @@ def choose_estimates(
                 error = _sum_products(regressors[index, : lengths[index]], coefficients)
                 own_spread = spread * _compute_spread_factor(regressors[index], has_bins)
                 result[CENTER] = _combine_estimates(result, models[index], error, own_spread, quantile)
-            result[CENTER] = _clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
+            result[CENTER] = clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
