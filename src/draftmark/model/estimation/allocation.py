@@ -226,12 +226,8 @@ def plan_next_round(
     effort: Effort,
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the cells to read again, and the levels of all. Lower their `current_levels`, and clear their sums."""
-    max_count, growths, count, total_priority = np.sum(current_levels > 0), np.empty(len(targets)), 0, 0.0
-    indices, counts, options = (
-        np.empty(max_count, np.int64),
-        np.empty(max_count, np.int64),
-        np.empty(max_count, np.int64),
-    )
+    max_count, growths, count, total_priority = np.count_nonzero(current_levels > 0), np.empty(len(targets)), 0, 0.0
+    indices, counts = np.empty(max_count, np.int64), np.empty(max_count, np.int64)
     costs, gains = np.empty((max_count, _OPTION_COUNT)), np.empty((max_count, _OPTION_COUNT))
     budget = effort.sampled_row_budget
     for index, level in enumerate(current_levels):
@@ -250,6 +246,7 @@ def plan_next_round(
     for position in range(count):
         for option in range(counts[position]):
             gains[position, option] /= total_priority
+    options = np.empty(count, np.int64)
     _fit_budget(costs, gains, counts[:count], effort, options)
     levels, sums = np.full(len(cells), SKIPPED), residuals.view(np.float64).reshape(len(cells), -1)
     for position, index in enumerate(indices[:count]):
