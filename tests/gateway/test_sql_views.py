@@ -5,6 +5,7 @@ import uuid
 import pytest
 
 from tests.gateway.session import Session, assert_error
+from tests.model.redraws import assert_each_cell_covers
 
 
 def create_name():
@@ -123,11 +124,14 @@ def test_models_group_by_text_functions(session, shipments_table):
     ],
 )
 def test_models_group_two_months_by_the_text_of_their_hours(session, template):
-    table = session.create_table("t TIMESTAMP", "time_column = 't'")
     series = "generate_series(TIMESTAMP '2026-11-01', '2026-12-30 23:59', '10 minutes')"
-    session.run_query(f"INSERT INTO {table} SELECT * FROM {series}")
-    sql = f"SELECT to_char(t, '{template}'), count(*) FROM {table} GROUP BY 1 ORDER BY 1"
-    estimates, truths = (session.run_query(sql, mode=mode)["rows"] for mode in ("model", "exact"))
-    assert len(truths) >= 24
-    for (label, _, low, high, _), (expected_label, row_count, *_) in zip(estimates, truths, strict=True):
-        assert label == expected_label and low <= row_count <= high
+
+    def list_missed_labels(_):
+        table = session.create_table("t TIMESTAMP", "time_column = 't'")  # Each table draws its own sample.
+        session.run_query(f"INSERT INTO {table} SELECT * FROM {series}")
+        sql = f"SELECT to_char(t, '{template}'), count(*) FROM {table} GROUP BY 1 ORDER BY 1"
+        estimates, truths = (session.run_query(sql, mode=mode)["rows"] for mode in ("model", "exact"))
+        assert len(truths) >= 24 and [row[0] for row in estimates] == [row[0] for row in truths]
+        return [row[0] for row, truth in zip(estimates, truths, strict=True) if not row[2] <= truth[1] <= row[3]]
+
+    assert_each_cell_covers(list_missed_labels)
