@@ -117,6 +117,24 @@ def _read_bytes(data: np.ndarray, position: int, values: np.ndarray, base: int, 
 
 
 @compile_leaf_kernel
+def _unpack_many_lanes(words: np.ndarray, lane_count: int, bit_count: int, base: int, values: np.ndarray) -> None:
+    """Write `values` in order, since a pass for each vector of lanes would miss the cache."""
+    mask, bit_index = ~uint64(0) >> uint64(64 - bit_count), 0
+    for start in range(0, len(values), lane_count):
+        first_word, shift = uint64((bit_index >> 6) * lane_count), uint64(bit_index & 63)
+        lanes = range(uint64(min(lane_count, len(values) - start)))
+        if (bit_index & 63) + bit_count > 64:
+            next_word = first_word + uint64(lane_count)
+            for lane in lanes:
+                bits = words[first_word + lane] >> shift | words[next_word + lane] << (uint64(64) - shift)
+                values[uint64(start) + lane] = (bits & mask) + uint64(base)
+        else:
+            for lane in lanes:
+                values[uint64(start) + lane] = (words[first_word + lane] >> shift & mask) + uint64(base)
+        bit_index += bit_count
+
+
+@compile_leaf_kernel
 def _unpack_values(data: np.ndarray, position: int, values: np.ndarray, rows: np.ndarray) -> int:
     base, layout = read_integer(data, position), read_integer(data, position + 8)
     position += _HEADER_BYTES
@@ -139,6 +157,9 @@ def _unpack_values(data: np.ndarray, position: int, values: np.ndarray, rows: np
             last_bit, shift = first_bit + uint64(bit_count - 1), first_bit & uint64(63)
             low, high = words[first_bit & ~uint64(63) | row_lane], words[last_bit & ~uint64(63) | row_lane]
             values[row] = ((low >> shift | high << uint64(1) << (uint64(63) - shift)) & mask) + uint64(base)
+        return position + 8 * word_count
+    if lane_count > LANE_COUNT:
+        _unpack_many_lanes(words, lane_count, bit_count, base, values)
         return position + 8 * word_count
     full_count = len(values) // LANE_COUNT if lane_count == LANE_COUNT else 0
     for index in range(full_count):
