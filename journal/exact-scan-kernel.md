@@ -72,6 +72,41 @@ in a segment. A shard holds about 16 MB of them for about a minute, so they matt
 1. Filter and accumulate row blocks while they are packed. Each has its own dictionary and no bounds.
 2. Lower the fixed cost of a segment, with one open file for each read and cached dictionaries. `exact-scan.md` has the gateway's fixed costs.
 
+## Vector kernels on Sapphire Rapids
+
+The workload is 60 standard queries each on 20M rows of `payments` and `freight`, in the segments that a cluster wrote. A query reads 80 MB.
+The kernels took 45% of the samples, the copy from the page cache 18%, XXH3 5%, and Python with its libraries the rest.
+
+One core copies at 0.13 to 0.16 ns a byte and hashes at 0.03, so reading alone has a floor of 14 ms. Buffer sizes from 64 KiB to 8 MiB, and
+their alignment, change the copy by under 15%. `mmap` with verification takes 0.14 instead of 0.20. It was rejected, since a read error would
+kill the node, and a page that is evicted and read again would be unverified.
+
+| Change | Own effect, from profiles and kernel timings on a loaded host |
+|---|---|
+| Comparisons write mask words directly; running sums of deltas in vectors | A filter takes 0.30 instead of 0.46 ns a row on 2-bit values, and 0.82 instead of 1.24 on deltas |
+| Doubles are compared by the bits of two ranges, without ordinals | From 4.1% to 1.8% of the samples |
+| Exceptions unpack with masked vectors, one pass for each vector of lanes | From 5.7% with the first masked loop to 2.1% |
+| A product and a fused correction replace the division by the scale | A sum of prices takes 1.25 instead of 1.75 ns a row, with identical bits |
+| The loops over row groups count no references | From 1.8% to 1.0% |
+| Pages are verified in pieces of 512 KiB | XXH3 from 0.06 to 0.04 ns a byte in a column of 8 MB |
+| Runs of 64 rows of one group are added as vectors; rows are unpacked singly below 1/32; no empty state table on nodes | Not separated |
+
+| Mean thread CPU, ms, two alternating runs | Before | After |
+|---|---|---|
+| `payments` | 62, 82 | 48, 58 |
+| `freight` | 70, 71 | 50, 54 |
+| `shipments_2`, 8M rows | 44, 39 | 44, 38 |
+
+The mean of `shipments_2` is that of a median, a distinct count and comparisons of two columns, which did not change. Its median fell from 31 to 26 ms.
+The passes by lanes first applied to large row blocks too, and slowed them from 0.62 to about 1.0 ns a value. Those are unpacked in order again.
+
+**The targets against ClickHouse are still missed;** docs/benchmarks.md has the figures. What remains, by size:
+
+1. Unflushed row blocks took 30% of a node's scan samples just after a load. They have no time bounds, and decode to Arrow.
+2. A query without `as_of` waits for a tick, which takes 15 ms of CPU and about 10 ms, and at least 25 ms after the last one. A linearizable
+   check that no shard has newer rows could replace it, but only on an idle cluster.
+3. Python takes a quarter of a scan, about 1 ms for each segment, and no line of it over 1%.
+
 ## Fetching large results
 
 A payload that a node retains was fetched only after the previous one was merged, so 940 shards paid 940 round trips. The gateway now fetches up to 8 MiB
