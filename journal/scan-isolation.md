@@ -32,6 +32,7 @@ The last four answers were presumably lost to scans that took longer on saturate
 | The same, with one loop | `model` | 17; 21 | 67; 160 | 153; 417 | 9 |
 | `SCHED_IDLE` for the scan threads | `model` | 12; 19 | 45; 66 | 137; 122 | 19 |
 | **Half of the scan threads** | `auto` | 15; 18 | 60; 63 | 299; 164 | 10 |
+| The same, also for a lone analyst; the quiet phase had a stall | `auto` | 24; 16 | 1,299; 58 | 2,048; 211 | 11 |
 
 - **Niceness is not enough.** Linux's autogroup compares it only within a session, and a gateway that wakes finds no idle core. Its event loop
   waited 480 ms in 2 s for a core, against 110 ms when quiet.
