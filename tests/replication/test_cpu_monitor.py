@@ -17,6 +17,15 @@ def test_long_pauses_and_own_work_are_not_slowness():
     assert not monitor.is_slow
 
 
+def test_delay_follows_repeated_waits_but_not_a_pause_or_own_work():
+    monitor = CpuMonitor()
+    record_probes(monitor, 1, delay_s=60)
+    record_probes(monitor, 8, delay_s=2, cpu_share=0.9)
+    assert monitor.delay_s == 0
+    record_probes(monitor, 4, delay_s=0.5)
+    assert monitor.delay_s == 0.5
+
+
 def test_starved_process_stays_slow_for_the_recovery_time():
     monitor = CpuMonitor()
     record_probes(monitor, 10, delay_s=0.2)

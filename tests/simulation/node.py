@@ -29,6 +29,7 @@ class Node:
         self.paused_until_s = 0.0
         self.disk_stalled_until_s = 0.0
         self.disk_slow_until_s = 0.0
+        self.cpu_delay_s = 0.0  # What its CPU monitor reports.
         self.store_stalled_until_s = 0.0
         self.reaches_coordinator = True
         self._cluster = cluster
@@ -206,7 +207,7 @@ class Node:
         else:
             self._unassigned_for_s = 0.0 if is_assigned else self._unassigned_for_s + settings.TIMER_INTERVAL_S
             self._disk_monitor.handle_timer("sync" in self._running_tasks)
-            self.replica.handle_timer(self._disk_monitor.is_slow)
+            self.replica.handle_timer(self._disk_monitor.is_slow or self.cpu_delay_s > 0, self.cpu_delay_s)
             self._maintain_storage()
         self._schedule(settings.TIMER_INTERVAL_S, self._handle_timer)
 

@@ -169,6 +169,31 @@ def test_slow_disk_causes_at_most_one_handover(slow_node_id, expected_primary, s
     scenario.heal_and_verify()
 
 
+@pytest.mark.parametrize("later_slow_ids", ["b", "c", "bc"])
+def test_cpu_pressure_on_several_replicas_moves_no_role(later_slow_ids):
+    scenario = Scenario()
+    epoch = scenario.record.epoch
+    for node_ids, duration_s in (("a", 2), (later_slow_ids, 30)):
+        for node_id in node_ids:
+            scenario.nodes[node_id].cpu_delay_s = 0.5
+        scenario.scheduler.run_for(duration_s)
+    assert scenario.record.epoch == epoch
+    scenario.heal_and_verify()
+
+
+@pytest.mark.parametrize(("starved_ids", "min_outage_s", "max_outage_s"), [("b", 0, 3.5), ("abc", 5, 7.5)])
+def test_only_starved_followers_wait_longer_for_their_primary(starved_ids, min_outage_s, max_outage_s):
+    scenario = Scenario()
+    for node_id in starved_ids:
+        scenario.nodes[node_id].cpu_delay_s = 0.5
+    scenario.scheduler.run_for(2)
+    scenario.nodes["a"].crash()
+    assert min_outage_s < scenario.measure_write_outage_s() <= max_outage_s
+    for node in scenario.nodes.values():
+        node.cpu_delay_s = 0
+    scenario.heal_and_verify()
+
+
 def test_slow_follower_delays_no_write():
     scenario = Scenario()
     scenario.nodes["b"].disk_stalled_until_s = scenario.scheduler.now_s + 30

@@ -26,9 +26,9 @@ def measure_chunk(rows: pa.Table, shard_count: int) -> int:
             continue
         text_bytes = shard_count * values.dictionary.get_total_buffer_size()
         if text_bytes > 4 * len(values):
-            entries, counts = pc.value_counts(values.indices.drop_null()).flatten()
-            lengths = pc.binary_length(values.dictionary).take(entries).to_numpy()
-            text_bytes = int(np.minimum(counts.to_numpy(), shard_count) @ (lengths + 2))
+            counts = np.bincount(values.indices.drop_null().to_numpy(), minlength=len(values.dictionary))
+            lengths = pc.binary_length(values.dictionary).fill_null(0).to_numpy()
+            text_bytes = int(np.minimum(counts, shard_count) @ (lengths + 2))
         size_bytes += 4 * len(values) + text_bytes
     return size_bytes
 

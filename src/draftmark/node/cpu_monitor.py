@@ -18,12 +18,17 @@ class CpuMonitor:
     """The process is slow once most of its recent timers were late. A pause, however long, delays only one."""
 
     def __init__(self) -> None:
-        self._delays: deque[bool] = deque(maxlen=_PROBE_COUNT)
+        self._delays_s = deque([0.0] * _PROBE_COUNT, maxlen=_PROBE_COUNT)
         self._remaining_slow_s = 0.0
 
     @property
     def is_slow(self) -> bool:
         return self._remaining_slow_s > 0
+
+    @property
+    def delay_s(self) -> float:
+        """The upper quartile of the recent waits for a core."""
+        return sorted(self._delays_s)[_PROBE_COUNT * 3 // 4]
 
     async def run_probes(self) -> None:
         while True:
@@ -33,7 +38,6 @@ class CpuMonitor:
             self.record_probe(interval_s, time.monotonic() - start_s, time.process_time() - start_cpu_s)
 
     def record_probe(self, interval_s: float, elapsed_s: float, cpu_s: float) -> None:
-        is_late = elapsed_s - interval_s > _MAX_HEALTHY_DELAY_S
-        self._delays.append(is_late and cpu_s < _MAX_STARVED_CPU_SHARE * elapsed_s)
-        is_starved = sum(self._delays) >= _MIN_DELAYED_PROBE_COUNT
+        self._delays_s.append(max(elapsed_s - interval_s, 0.0) if cpu_s < _MAX_STARVED_CPU_SHARE * elapsed_s else 0.0)
+        is_starved = sum(delay_s > _MAX_HEALTHY_DELAY_S for delay_s in self._delays_s) >= _MIN_DELAYED_PROBE_COUNT
         self._remaining_slow_s = RECOVERY_S if is_starved else self._remaining_slow_s - interval_s

@@ -110,7 +110,9 @@ class Follower:
             return
         rank = [*(node for node in state.target if node != self.primary_id), state.node_id].index(state.node_id)
         stagger_s = settings.ELECTION_STAGGER_S if state.record.members else settings.FIRST_ELECTION_STAGGER_S
-        has_timed_out = state.now_s - self._heard_at_s >= settings.ELECTION_TIMEOUT_S + rank * stagger_s
+        margin_s = min(settings.SCHEDULING_DELAY_FACTOR * state.scheduling_delay_s, settings.MAX_ELECTION_MARGIN_S)
+        margin_s -= margin_s % settings.TIMER_INTERVAL_S  # A tiny margin must not cost a whole timer event.
+        has_timed_out = state.now_s - self._heard_at_s >= settings.ELECTION_TIMEOUT_S + rank * stagger_s + margin_s
         if not has_timed_out and not self._is_report_confirmed:
             return
         self._poll_replies[state.node_id] = build_poll_reply(state)

@@ -21,7 +21,7 @@ class Primary:
         self._followers: dict[str, FollowerProgress] = {}
         self._voter_change: VoterChange | None = None
         self._next_heartbeat_at_s = state.now_s
-        self._next_handover_at_s = state.now_s
+        self._next_handover_at_s = self._only_slow_since_s = state.now_s
         state.become_trusted()
         state.append_entry(Entry(state.epoch, memoryview(b"")))
         self._first_index = self._awaited_index = self._last_index_at_timer = state.log.last_index
@@ -149,6 +149,8 @@ class Primary:
 
     def _hand_over_if_due(self) -> None:
         state = self._state
+        if not state.is_slow or any(each.is_slow for each in self._followers.values()):
+            self._only_slow_since_s = state.now_s  # With two slow replicas, every write quorum has one.
         successors = self._list_successors()
         if not successors or state.now_s < self._next_handover_at_s:
             return
@@ -156,7 +158,8 @@ class Primary:
         is_preferred_ready = (
             successors[0] == state.target[0] and successor.caught_up_for_s >= settings.REBALANCE_DELAY_S
         )
-        is_successor_better = (is_preferred_ready or state.is_slow) and not successor.is_slow
+        is_only_slow = state.now_s - self._only_slow_since_s >= settings.SLOW_HANDOVER_DELAY_S
+        is_successor_better = (is_preferred_ready or is_only_slow) and not successor.is_slow
         if state.has_low_space != successor.has_low_space:
             is_successor_better = state.has_low_space
         is_disk_stalled = max(self._own_lag.lag_s, state.store_stall_s) >= settings.DISK_STALL_TIMEOUT_S

@@ -70,11 +70,11 @@ class Replica:
         if not self._is_installing:
             self.state.log.compact(index)
 
-    def handle_timer(self, is_slow: bool) -> None:
+    def handle_timer(self, is_slow: bool, scheduling_delay_s: float = 0.0) -> None:
         """Call every TIMER_INTERVAL_S."""
         state = self.state
         state.now_s += settings.TIMER_INTERVAL_S
-        state.is_slow = is_slow
+        state.is_slow, state.scheduling_delay_s = is_slow, scheduling_delay_s
         is_store_behind = state.applied_index < state.commit_index
         state.store_stall_s = state.store_stall_s + settings.TIMER_INTERVAL_S if is_store_behind else 0.0
         if isinstance(self.role, Primary):

@@ -10,11 +10,14 @@ RESPONSE_TIMEOUT_S = 4 * TIMER_INTERVAL_S  # A peer that is silent for longer is
 ELECTION_TIMEOUT_S = 6 * TIMER_INTERVAL_S
 # Replaces both timeouts, for as long, after a gateway has reported the primary as silent.
 EARLY_ELECTION_TIMEOUT_S = HEARTBEAT_INTERVAL_S + TIMER_INTERVAL_S
+# A follower that waits for a core expects its primary to wait too, so it polls later by this multiple of its delay.
+SCHEDULING_DELAY_FACTOR, MAX_ELECTION_MARGIN_S = 8, 20.0
 ELECTION_STAGGER_S = TIMER_INTERVAL_S  # Per rank in the target replica list, so that the preferred one polls first.
 FIRST_ELECTION_STAGGER_S = 1.5  # The same for a new shard, whose replicas open at different times.
 MAX_LAG_S = 1.5  # A replica that takes longer to fsync an entry is not caught up.
 DISK_STALL_TIMEOUT_S = 3.0  # A primary whose fsync or store stalls for longer hands over to a caught-up follower.
 REBALANCE_DELAY_S = 5.0  # How long the preferred replica stays caught up before it becomes the primary again.
+SLOW_HANDOVER_DELAY_S = 3.5  # How long only the primary must be slow. Under a common cause, the others are by then.
 VOTER_CHANGE_TIMEOUT_S = 3.0
 REMOVAL_DELAY_S = 10.0  # How long a replica that is neither a voter nor a target keeps its data.
 

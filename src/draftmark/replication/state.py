@@ -25,6 +25,7 @@ class ReplicaState:
     now_s: float = 0.0
     store_stall_s: float = 0.0  # For how long the store has taken none of the waiting committed entries.
     is_slow: bool = False
+    scheduling_delay_s: float = 0.0  # How long this process has recently waited for a core.
     has_low_space: bool = False  # Its disk has too little for further rows.
 
     @property
