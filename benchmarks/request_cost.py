@@ -99,10 +99,10 @@ async def measure_workloads(config, options, pool):
             first_estimates[workload] = estimate_groups(*arguments, **keywords)
         return first_estimates[workload]
 
-    ModelSet.estimate_groups = repeat_estimate if options.trivial_estimation else time_estimate
     gateway = asyncio.create_task(run_gateway(config))
     while are_ports_free([config.http_port]) and not gateway.done():
         await asyncio.sleep(0.1)
+    ModelSet.estimate_groups = repeat_estimate if options.trivial_estimation else time_estimate
     client_count = options.clients
     for workload in options.workloads:
         for seed, interface in enumerate((options.interfaces[0], *options.interfaces)):  # Seed 0 is a warm-up.

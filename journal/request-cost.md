@@ -1,5 +1,7 @@
 # A request's cost outside the models
 
+Continued in [request-path.md](request-path.md), which replaces the conversion of columns and the HTTP server.
+
 **Problem.** A gateway spent 3 to 5 ms per query outside `estimate_groups`. The aim was 1 ms. **It is missed:** the
 standard mix now takes 1.9 to 3.6 ms, and a query with one group 0.9 to 1.7 ms, as before.
 

@@ -26,7 +26,7 @@ _METHOD_SAMPLE_RATES = {
 }
 
 
-def _describe_query(_: Any, request: Any, user: Any) -> Span:
+def _describe_query(_: Any, request: Any, *__: Any) -> Span:
     return {"key": zlib.crc32(request.sql.encode())}
 
 

@@ -121,7 +121,8 @@ def wrap_function(probe: Probe, function: Callable[..., Any]) -> Callable[..., A
             result.add_done_callback(lambda _: _add_value(span, f"{probe.name}_s", time.time() - start_s))
         return result
 
-    if inspect.iscoroutinefunction(function):
+    return_type = str(getattr(function, "__annotations__", {}).get("return"))
+    if inspect.iscoroutinefunction(function) or return_type.startswith(("Coroutine[", "Awaitable[")):
         return functools.wraps(function)(run_coroutine)
     return functools.wraps(function)(run_generator if inspect.isgeneratorfunction(function) else run_function)
 
