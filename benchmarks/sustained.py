@@ -103,7 +103,9 @@ class Sampler:
         sample = {"time_s": time.monotonic(), "idle": host_times.idle + host_times.iowait, "steal": host_times.steal}
         sample |= {**self._meter.measure_cpu_s(), **measure_process_cpu_s(self._target)}
         sample["ingest"] = self._ingest_meter.measure_cpu_s()["gateway"]
-        sample["budget"] = fetch_metrics(replace(self._target, urls=self._target.urls[:1]))["sampled_row_budget"]
+        sample["budget"] = statistics.median(
+            fetch_metrics(replace(self._target, urls=(url,)))["sampled_row_budget"] for url in self._target.urls[:5]
+        )
         with self._ingest_target.connect_client() as client:
             return sample | client.get_status()["tables"][self._table_name]
 

@@ -189,6 +189,16 @@ def test_deltas_are_added_in_limited_jobs_while_training_is_unavailable():
     assert table.max_delta_count <= 130
 
 
+def test_window_jobs_that_are_slower_than_ingest_overlap():
+    table = SimulatedTable()
+    table.fitted_rows_per_s = 1_500_000
+    for _ in range(150):
+        table.advance_tick(1_333_333)
+        assert sum(job.kind is JobKind.WINDOW for job, _ in table.jobs) <= 3
+    deltas = [model for model in table.view.models if model.kind is ModelKind.DELTA]
+    assert sum(model.rows.row_count for model in deltas) < table.total_row_count / 3
+
+
 def test_backlog_of_deltas_is_divided_into_parallel_jobs():
     table = SimulatedTable()
     table.job_kinds = {JobKind.PLAN}
