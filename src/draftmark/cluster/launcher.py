@@ -40,12 +40,9 @@ def _run_process(
     directory: ClusterDirectory, layout: Layout, name: str, config: ServerConfig | None, pid_descriptor: int
 ) -> None:
     os.pwrite(pid_descriptor, str(os.getpid()).encode(), 0)  # In case the launcher is killed before it does so.
-    # Linux's autogroup divides the CPU evenly among sessions, and compares niceness only within one. With a session
-    # for each node, their training threads would delay the gateways; see journal/gateway-serving-cost.md.
-    if name in layout.nodes:
-        os.setpgid(0, 0)
-    else:
-        os.setsid()
+    # Linux's autogroup divides the CPU evenly among sessions. Nodes that shared one had the weight of a single
+    # gateway, and their deltas and windows fell behind; see journal/steady-state.md.
+    os.setsid()
     os.chdir(directory.path)
     log_file = directory.get_log_file(name)
     with open(os.devnull) as null_input, open(log_file, "a") as output:
