@@ -47,7 +47,7 @@ from draftmark.errors import DraftmarkError
 _SCORED_MIXES = ("standard", "ad_hoc")
 _SCORING_THREAD_COUNT = 8
 _INTERVAL_COUNT = 10
-_PAUSED_INTERVAL_INDEX = 5
+_FAULT_INTERVAL_INDEX = 5
 _QUERIES_PER_S_PER_PROCESS = 200
 _METRIC_PREFIXES = tuple(
     f"draftmark_{name}"
@@ -186,7 +186,7 @@ def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[
         name: overall[name] for name in ("refused", "cover_95", "missing", "empty_unmarked", "zero_width_misses")
     }
     for name in ("query_cover_95", "query_certified", "query_within_2"):
-        summary[name] = "/".join(f"{band[name]:.1f}" for band in bands)
+        summary[name] = "/".join(f"{band[name] or 0:.1f}" for band in bands)
     return summary | {"query_gross": f"{overall['query_gross'] or 0:.3f}"}
 
 
@@ -211,8 +211,8 @@ def run_traffic(directory: Path, plan: LoadPlan, scored_mixes: Sequence[str]) ->
         for index in range(_INTERVAL_COUNT + 1):
             time.sleep(max(0, start_s + plan.warmup_s + index * interval_s - time.monotonic()))
             samples.append(sampler.read_sample())
-            if index == _PAUSED_INTERVAL_INDEX:
-                fault = fault_pool.submit(inject_fault, target, Fault("pause", 0, interval_s, 1), table_name)
+            if index == _FAULT_INTERVAL_INDEX:
+                fault = fault_pool.submit(inject_fault, target, plan.fault, table_name)
         fault.result()
         intervals: list[list[Outcome]] = [[] for _ in range(_INTERVAL_COUNT)]
         for outcome in (outcome for future in futures for outcome in future.result()):
@@ -249,6 +249,7 @@ def main() -> None:
     parser = create_parser(__doc__.splitlines()[0])
     parser.set_defaults(query_gateways=21, rows=60_000_000, duration=300, check=300, mix="standard")
     parser.add_argument("--scored-mix", nargs="+", default=_SCORED_MIXES, help="the mixes of the --check queries")
+    parser.add_argument("--fault", choices=("pause", "retrain"), default="pause", help="after half of the run")
     options = parser.parse_args()
     row_bytes = DatasetSpec(options.generator, options.seed, 100_000).create_generator().schema.raw_row_bytes
     rows_per_s = options.ingest_rate or DEFAULT_INGEST_BYTES_PER_S // row_bytes
@@ -270,6 +271,7 @@ def main() -> None:
             query_seed=options.seed,
             checked_answer_count=options.check,
             ingest=IngestPlan(dataset, rows, rows_per_s=rows_per_s, process_count=3),
+            fault=Fault(options.fault, 0, duration_s / _INTERVAL_COUNT, 1),
         )
         benchmark = Benchmark(Path(name), options)
         with benchmark.run_cluster():

@@ -10,7 +10,7 @@ from prometheus_client import generate_latest
 from draftmark.gateway import effort
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
-from draftmark.gateway.effort import FULL_EFFORT, MIN_SAMPLED_ROW_BUDGET, EffortController
+from draftmark.gateway.effort import FULL_EFFORT, MAX_CONTENDED_BUDGET, MIN_SAMPLED_ROW_BUDGET, EffortController
 from draftmark.model.estimation.model_set import ModelSet
 
 ADMIN = User("draftmark", "admin")
@@ -39,15 +39,15 @@ def simulate_load(monkeypatch, query_rates, slowdown=1.0, is_contended=True, oth
 
 def test_budget_follows_the_load(monkeypatch):
     full = FULL_EFFORT.sampled_row_budget
-    expected = [full, 3e6, MIN_SAMPLED_ROW_BUDGET, full]
+    expected = [MAX_CONTENDED_BUDGET, 3e6, MIN_SAMPLED_ROW_BUDGET, MAX_CONTENDED_BUDGET]
     assert simulate_load(monkeypatch, [5, 100, 2000, 5]) == pytest.approx(expected, rel=0.05)
     assert simulate_load(monkeypatch, [50], slowdown=2) == pytest.approx([3e6], rel=0.05)
     assert simulate_load(monkeypatch, [2000], is_contended=False) == [full]
 
 
-@pytest.mark.parametrize(("other_core_count", "expected"), [(0.9, 3e6), (1.2, 2e6), (2, 1e6)])
+@pytest.mark.parametrize(("other_core_count", "expected"), [(0.9, 6.5e6), (1.2, 4.5e6), (2, 2.5e6)])
 def test_budget_leaves_idle_cores_on_a_busy_host(monkeypatch, other_core_count, expected):
-    budgets = simulate_load(monkeypatch, [100] * 4, other_core_count=other_core_count)
+    budgets = simulate_load(monkeypatch, [50] * 4, other_core_count=other_core_count)
     assert budgets[-1] == pytest.approx(expected, rel=0.05)
 
 

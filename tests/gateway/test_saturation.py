@@ -13,7 +13,7 @@ from draftmark.gateway.process_load import LoadTable, ProcessLoad
 from draftmark.gateway.refinement import Refiner
 
 
-def test_only_queries_above_the_minimum_effort_are_refined(open_gateway, shipments_table, monkeypatch):
+def test_only_queries_with_cpu_to_spare_are_refined(open_gateway, shipments_table, monkeypatch):
     refined_budgets = []
 
     async def run():
@@ -29,12 +29,12 @@ def test_only_queries_above_the_minimum_effort_are_refined(open_gateway, shipmen
             monkeypatch.setattr(effort, "_INTERVAL_S", math.inf)
             monkeypatch.setattr(queries, "_MAX_EXACT_ROW_COUNT", 0)
             for factor in (1, 2):
-                controller.sampled_row_budget = factor * effort.MIN_SAMPLED_ROW_BUDGET
+                controller.sampled_row_budget = factor * effort.MAX_SCARCE_BUDGET
                 sql = f"SELECT SUM(cost) FROM {shipments_table} WHERE weight > {100 + factor}"
                 await gateway.execute_statement(QueryRequest(sql), User("draftmark", "admin"))
 
     asyncio.run(run())
-    assert refined_budgets == [2 * effort.MIN_SAMPLED_ROW_BUDGET]
+    assert refined_budgets == [2 * effort.MAX_SCARCE_BUDGET]
 
 
 def test_published_load_follows_the_event_loop(monkeypatch):

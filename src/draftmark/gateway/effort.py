@@ -13,9 +13,10 @@ import psutil
 from draftmark.model.estimation.allocation import Effort
 
 FULL_EFFORT = Effort()
-MIN_SAMPLED_ROW_BUDGET = 500_000.0
+# Of a gateway whose queries overlap. A lower budget saves little CPU, and a higher one mostly lengthens the tail.
+MIN_SAMPLED_ROW_BUDGET, MAX_CONTENDED_BUDGET = 2_000_000.0, 8_000_000.0
 
-_MAX_SCARCE_BUDGET = 4_000_000.0  # Up to it, each doubling of the budget certifies several percent more cells.
+MAX_SCARCE_BUDGET = 4_000_000.0  # Up to it, each doubling of the budget certifies several percent more cells.
 _INTERVAL_S = 0.25
 _MIN_TARGET_UTILIZATION, _MAX_TARGET_UTILIZATION = 0.3, 0.7  # Of the process.
 # Training has a low priority, so it keeps up only while the host has idle cores.
@@ -26,7 +27,7 @@ _SAMPLED_ROWS_PER_CONTENDER = 3000
 
 def is_cpu_scarce(effort: Effort) -> bool:
     """Return whether the load has reduced `effort` so far that the gateway has no CPU for refinement or threads."""
-    return effort.sampled_row_budget <= _MAX_SCARCE_BUDGET
+    return effort.sampled_row_budget <= MAX_SCARCE_BUDGET
 
 
 def read_host_times_s() -> tuple[float, float]:
@@ -76,8 +77,8 @@ class EffortController:
         slowdown = max(self._inline_duration_s / self._inline_cpu_s, 1) if self._inline_cpu_s else 1
         utilization = slowdown * (time.thread_time() - self._start_cpu_s + self._thread_cpu_s) / elapsed_s
         factor = min(max((self._target_utilization / max(utilization, 1e-6)) ** 2, _MIN_FACTOR), _MAX_FACTOR)
-        budget = max(self.sampled_row_budget * factor, MIN_SAMPLED_ROW_BUDGET) if is_contended else math.inf
-        self.sampled_row_budget = min(budget, FULL_EFFORT.sampled_row_budget)
+        budget = min(max(self.sampled_row_budget * factor, MIN_SAMPLED_ROW_BUDGET), MAX_CONTENDED_BUDGET)
+        self.sampled_row_budget = budget if is_contended else FULL_EFFORT.sampled_row_budget
         self._start_interval(now_s)
 
     def limit_effort(self, effort: Effort, is_contended: bool, may_omit_contenders: bool) -> Effort:

@@ -116,7 +116,9 @@ class ModelBuilder:
         self._small_job_lock = small_job_lock
         self._memory_budget = memory_budget
         self._delta_fetcher = DeltaFetcher(context, distributor.suspects)
-        self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
+        self._executors = {
+            queue: create_training_executor(_THREAD_COUNT, queue, is_merger=True) for queue in TrainingQueue
+        }
         self._delta_executors = create_delta_executors()
         self._reduces_deltas_until_s = -math.inf
 

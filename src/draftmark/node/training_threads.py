@@ -12,15 +12,18 @@ from draftmark.controller.model_messages import TrainingQueue
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
 # Background scans have niceness 5, and must not starve the jobs that keep the number of models low.
-_SMALL_HOST_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 3, TrainingQueue.BULK: 4}
+_RAISED_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 3, TrainingQueue.BULK: 4}
 _CORES_PER_SLOT = 3
 _DELTA_THREAD_COUNT = 3
 
 
-def create_training_executor(thread_count: int, queue: TrainingQueue | None = None) -> ThreadPoolExecutor:
+def create_training_executor(
+    thread_count: int, queue: TrainingQueue | None = None, is_merger: bool = False
+) -> ThreadPoolExecutor:
     # A host with more slots has cores that the scan threads leave free, and may share them with gateways.
-    is_small_host = count_training_slots() == 1
-    niceness = _SMALL_HOST_NICENESSES.get(queue, TRAINING_NICENESS) if queue and is_small_host else TRAINING_NICENESS
+    # A window's merger takes only one core, and deltas accumulate while it waits for that.
+    is_raised = count_training_slots() == 1 or (is_merger and queue is TrainingQueue.URGENT)
+    niceness = _RAISED_NICENESSES.get(queue, TRAINING_NICENESS) if queue and is_raised else TRAINING_NICENESS
     return ThreadPoolExecutor(thread_count, "training", _lower_thread_priority, (niceness,))
 
 
