@@ -15,6 +15,8 @@ from draftmark.sql.aggregation import And, ExpressionCondition, Predicate, Range
 from draftmark.sql.planning.predicate_algebra import NO_ROWS, combine_predicates, has_expressions
 from draftmark.storage_types import StorageType
 
+_MAX_HASHED_VALUE_COUNT = 128  # Hashing more for each view costs more than the calls of Arrow that it saves.
+
 
 class Conditions(NamedTuple):
     time_ranges: np.ndarray  # int64 [range, (start, end)]: sorted, disjoint and half-open
@@ -65,10 +67,20 @@ def _find_hulls(predicate: Predicate) -> dict[str, Predicate]:
     }
 
 
+def _hash_dictionary(view: TableView, name: str) -> dict[str, int]:
+    return {text: code for code, text in enumerate(view.get_dictionary(name).values.to_pylist()) if code}
+
+
 def _match_dictionary(view: TableView, name: str, condition: Predicate) -> np.ndarray:
     dictionary = view.get_dictionary(name).values
     if not isinstance(condition, RangeCondition | TextCondition):
         return match_rows(condition, pa.table({name: dictionary}))
+    if type(condition) is TextCondition and condition.operator == "in" and len(dictionary) <= _MAX_HASHED_VALUE_COUNT:
+        codes, is_negated = view.get_shared(_hash_dictionary, name), condition.is_negated
+        matches = bytearray([condition.matches_null]) + bytes([is_negated]) * len(codes)
+        for text in codes.keys() & condition.operands:
+            matches[codes[text]] = not is_negated
+        return np.frombuffer(matches, np.bool_)
     mask = np.empty(len(dictionary), np.bool_)  # Arrow is much slower with a NULL, which has the first code.
     mask[0], mask[1:] = condition.matches_null, match_values(condition, dictionary.slice(1))
     return mask
@@ -76,10 +88,12 @@ def _match_dictionary(view: TableView, name: str, condition: Predicate) -> np.nd
 
 def _split_conjunct(view: TableView, conjunct: Predicate) -> tuple[dict[str, Predicate], bool]:
     """Return the conditions that grids can use, by column, and whether they are equivalent to `conjunct`."""
+    if isinstance(conjunct, RangeCondition | TextCondition):
+        is_usable = type(conjunct) is RangeCondition or view.is_category(conjunct.column)
+        if is_usable and conjunct.column not in view.unlisted_columns:
+            return {conjunct.column: conjunct}, True
     names = collect_columns(conjunct)
     if len(names) == 1 and (name := names.pop()) not in view.unlisted_columns:
-        if type(conjunct) is RangeCondition:
-            return {name: conjunct}, True
         with suppress(DraftmarkError):  # Other conjuncts may exclude the values for which it raises an error.
             if view.is_category(name) and (
                 not has_expressions(conjunct) or len(_match_dictionary(view, name, conjunct))
@@ -107,6 +121,7 @@ def compile_conditions(view: TableView, predicate: Predicate) -> Conditions:
                     values = ValueSet(ranges, earlier.has_null and values.has_null)
                 numbers[name] = values
     times = numbers.pop(view.schema.time_column or "", None)
-    ranges = np.array([[MIN_ORDINAL, MAX_ORDINAL]]) if times is None else times.ranges
-    ranges = np.minimum(ranges[:0] if NO_ROWS in (*hull, *remainder) else ranges, MAX_ORDINAL - 1) + np.array([0, 1])
+    pairs = [] if NO_ROWS in (*hull, *remainder) else times.ranges.tolist() if times else [(MIN_ORDINAL, MAX_ORDINAL)]
+    last = MAX_ORDINAL - 1
+    ranges = np.array([(min(low, last), min(high, last) + 1) for low, high in pairs], np.int64).reshape(-1, 2)
     return Conditions(ranges, numbers, code_masks, And(tuple(hull)), tuple(sorted(remainder, key=has_expressions)))

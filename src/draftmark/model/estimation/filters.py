@@ -1,6 +1,7 @@
 """The conditions of a query in the codes and bins of one synopsis."""
 
 import math
+import struct
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,7 +10,6 @@ from draftmark.model.estimation.packed_columns import (
     MAX_ORDINAL,
     MIN_ORDINAL,
     Encoding,
-    convert_to_ordinals,
     count_codes_below,
     flip_bits,
 )
@@ -63,22 +63,23 @@ class Filters(NamedTuple):
     pass_rates: np.ndarray  # The table's, by filter.
 
 
+def _convert_to_ordinal(number: float) -> int:
+    return flip_bits(struct.unpack("q", struct.pack("d", number + 0.0))[0])
+
+
 def convert_ranges(condition: RangeCondition, is_double: bool) -> ValueSet:
-    if is_double:
-        bounds = [
-            (-math.inf if low is None else low, math.inf if high is None else high) for low, high in condition.ranges
-        ]
-        ranges = convert_to_ordinals(np.array(bounds, np.float64).reshape(-1, 2)) - [0, 1]
-    else:
-        bounds = [
-            (
-                MIN_ORDINAL if low is None else max(low, MIN_ORDINAL),
-                MAX_ORDINAL if high is None else min(high - 1, MAX_ORDINAL),
-            )
-            for low, high in condition.ranges
-        ]
-        ranges = np.array([pair for pair in bounds if pair[0] <= pair[1]], np.int64).reshape(-1, 2)
-    return ValueSet(ranges, condition.matches_null)
+    ordinals = list[Any]()
+    for low, high in condition.ranges:
+        if is_double:
+            low, high = -math.inf if low is None else low, math.inf if high is None else high
+            ordinals += _convert_to_ordinal(low), _convert_to_ordinal(high) - 1
+            continue
+        low, high = (
+            MIN_ORDINAL if low is None else max(low, MIN_ORDINAL),
+            MAX_ORDINAL if high is None else min(high - 1, MAX_ORDINAL),
+        )
+        ordinals += (low, high) if low <= high else ()
+    return ValueSet(np.array(ordinals, np.int64).reshape(-1, 2), condition.matches_null)
 
 
 @compile_kernel

@@ -23,7 +23,7 @@ from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
 from draftmark.sql.expressions import build_needs_exact_error
 
 _MIN_DENSE_ID_COUNT = 1 << 16  # So many ids are numbered by a table, as are eight for each stratum.
-_ONLY_GROUP_ID = np.zeros(1, np.int64)
+_MIN_FILLED_SHARE = 0.9  # Of all ids, that one synopsis must have for `may_fill_gaps` to apply.
 _MAX_CANDIDATE_COUNT = 4 * MAX_GROUP_COUNT  # Of groups times groups of time, whether or not they occur together.
 
 
@@ -59,22 +59,20 @@ def _select_listed(
 
 
 @compile_kernel
-def _number_groups(group_ids: np.ndarray, id_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the distinct `group_ids` in ascending order, and the index among them of each id, or -1."""
-    is_listed, groups_by_id, count = np.zeros(id_count, np.bool_), np.empty(id_count, np.int32), 0
+def _list_distinct_ids(group_ids: np.ndarray, id_count: int) -> np.ndarray:
+    is_listed = np.zeros(id_count, np.bool_)
     for group_id in group_ids:
         is_listed[np.uint64(group_id)] = True
-    distinct_ids = np.empty(min(id_count, len(group_ids)) + 1, np.int64)
-    for group_id in range(id_count):
-        distinct_ids[np.uint64(count)], groups_by_id[group_id] = group_id, count if is_listed[group_id] else -1
-        count += is_listed[group_id]
-    return distinct_ids[:count], groups_by_id
+    return np.flatnonzero(is_listed)
 
 
 class Grouping:
     """Lists the groups that `conditions` allow. A pass under further conditions has the same cells."""
 
-    def __init__(self, view: TableView, keys: Sequence[GroupKey], conditions: Conditions) -> None:
+    def __init__(
+        self, view: TableView, keys: Sequence[GroupKey], conditions: Conditions, may_fill_gaps: bool = False
+    ) -> None:
+        """With `may_fill_gaps`, it may list all ids, so that each group's index is its id."""
         self.view, self._keys, self.conditions = view, keys, conditions
         self.axes: dict[str, Axis] = {}
         self.strides: dict[Axis, int] = {}
@@ -91,13 +89,16 @@ class Grouping:
                 self.strides[axis], self._id_count = self._id_count, self._id_count * axis.size
         check_group_count(self._id_count, 2**63 - 1)
         check_group_count(self.time_group_count)  # Evaluating so many ranges of time takes seconds, and omits few.
-        self._choices, group_ids = self._choose_all_strata(conditions)
-        if not self.strides:
-            group_ids = _ONLY_GROUP_ID
-        elif not len(group_ids):
-            group_ids = np.concatenate([group_ids[:0], *map(self._list_ids, self._choices)])
-        self._is_dense = self._id_count <= _MIN_DENSE_ID_COUNT + 8 * len(group_ids)
-        self._set_group_ids(group_ids if self._is_dense else np.unique(group_ids))
+        self._choices = choices = self._choose_all_strata(conditions)
+        # The strata of a set of grouped columns have distinct ids.
+        counts = [len(each.strata) for each in choices if may_fill_gaps and self.axes.keys() >= set(each.columns)]
+        if not self.strides or max(counts, default=0) >= _MIN_FILLED_SHARE * self._id_count:
+            self._is_dense, group_ids = True, np.arange(self._id_count)
+        else:
+            group_ids = np.concatenate([np.zeros(0, np.int64), *map(self._list_ids, choices)])
+            self._is_dense = self._id_count <= _MIN_DENSE_ID_COUNT + 8 * len(group_ids)
+            group_ids = _list_distinct_ids(group_ids, self._id_count) if self._is_dense else np.unique(group_ids)
+        self._set_group_ids(group_ids)
         check_group_count(self.cell_count, _MAX_CANDIDATE_COUNT)
 
     def _list_ids(self, choice: StratumChoice) -> np.ndarray:
@@ -108,11 +109,11 @@ class Grouping:
         return group_ids
 
     def _set_group_ids(self, group_ids: np.ndarray) -> None:
-        self.group_ids: np.ndarray = group_ids
-        self._groups_by_id: np.ndarray | None = None
-        if self._is_dense and self.strides:
-            self.group_ids, self._groups_by_id = _number_groups(group_ids, self._id_count)
-        self.cell_count = len(self.group_ids) * self.time_group_count
+        self.group_ids, self.cell_count, self._groups_by_id = group_ids, len(group_ids) * self.time_group_count, None
+        self._has_all_ids = len(group_ids) == self._id_count
+        if self._is_dense and not self._has_all_ids:
+            self._groups_by_id = np.full(self._id_count, -1, np.int32)
+            self._groups_by_id[group_ids] = np.arange(len(group_ids))
 
     def select_groups(self, group_ids: np.ndarray) -> "Grouping":
         """Return the grouping of only the ascending `group_ids`."""
@@ -122,6 +123,8 @@ class Grouping:
 
     def find_groups(self, group_ids: np.ndarray) -> np.ndarray:
         """Return -1 for an id that is not listed."""
+        if self._has_all_ids:
+            return group_ids
         if self._groups_by_id is not None:
             return self._groups_by_id.take(group_ids).astype(np.int64)
         groups = self.group_ids.searchsorted(group_ids)
@@ -129,8 +132,8 @@ class Grouping:
 
     def select_strata(self, choice: StratumChoice, offset: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the strata of `choice` whose ids plus `offset` are listed, and their groups."""
-        if not self.strides and self.cell_count:
-            return choice.strata, choice.group_ids
+        if self._has_all_ids:
+            return choice.strata, choice.group_ids + offset if offset else choice.group_ids
         if self._groups_by_id is not None:
             return _select_listed(choice.strata, choice.group_ids, self._groups_by_id[offset:])
         groups = self.find_groups(choice.group_ids + offset)
@@ -139,15 +142,14 @@ class Grouping:
     def get_positions(self, axis: Axis, cells: np.ndarray) -> np.ndarray:
         if axis is self.time_axis:
             return cells % self.time_group_count + 1
-        group_ids = self.group_ids.take(cells // self.time_group_count if self.time_axis else cells)
+        groups = cells // self.time_group_count if self.time_axis else cells
+        group_ids = groups if self._has_all_ids else self.group_ids.take(groups)
         return group_ids // self.strides[axis] % axis.size if len(self.strides) > 1 else group_ids
 
-    def _choose_all_strata(self, conditions: Conditions) -> tuple[list[StratumChoice], np.ndarray]:
-        """Also return their concatenated `group_ids`, or else an empty array."""
+    def _choose_all_strata(self, conditions: Conditions) -> list[StratumChoice]:
         range_count, choices = len(self.time_axis.pieces if self.time_axis else conditions.time_ranges), []
         strides = {axis.name: stride for axis, stride in self.strides.items() if type(axis) is CategoryAxis}
-        selections, all_group_ids = choose_strata(self.view, conditions, strides, range_count)
-        for index, columns, strata, group_ids in selections:
+        for index, columns, strata, group_ids in choose_strata(self.view, conditions, strides, range_count):
             open_axes = {}
             for axis in self.strides:
                 if axis.name in columns or axis.name not in (stored := self.view.synopses[index]).column_names:
@@ -161,13 +163,11 @@ class Grouping:
             choice = StratumChoice(index, columns, strata, group_ids, open_axes)
             if len(strata) and (not open_axes or choice.part_count):
                 choices.append(choice)
-            if open_axes:
-                all_group_ids = all_group_ids[:0]
-        return choices, all_group_ids
+        return choices
 
     def get_choices(self, conditions: Conditions) -> list[StratumChoice]:
         """Return one for each synopsis that may have a passing row."""
-        return self._choices if conditions is self.conditions else self._choose_all_strata(conditions)[0]
+        return self._choices if conditions is self.conditions else self._choose_all_strata(conditions)
 
     def divide_ranges(self, conditions: Conditions) -> TimeRanges:
         if not self.time_axis:

@@ -76,7 +76,8 @@ class ModelSet:
             return estimate_distinct_counts(view, aggregation, quantile, effort)
         evaluation = Evaluation(view, aggregation, quantile, effort)
         try:
-            grouping = Grouping(view, aggregation.group_keys, compile_conditions(view, aggregation.predicate))
+            conditions = compile_conditions(view, aggregation.predicate)
+            grouping = Grouping(view, aggregation.group_keys, conditions, may_fill_gaps=True)
         except DraftmarkError as error:
             is_refusal = error.code in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED)
             if is_refusal and self._is_complete:

@@ -12,7 +12,6 @@ from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kern
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.model.vectors import (
     LANE_COUNT,
-    PREFETCH_ITEM_COUNT,
     count_lanes,
     load_vector,
     mask_lanes,
@@ -45,6 +44,7 @@ READ = np.dtype(
 
 ALL_LANES = (1 << LANE_COUNT) - 1
 _LANE_POSITIONS = np.arange(LANE_COUNT) * LANE_COUNT
+_PREFETCH_SLICE_COUNT = 6
 _MIN_DIVIDED_ROW_COUNT = 256  # In a shorter span, finding the vectors' states costs more than reading their times.
 
 
@@ -154,6 +154,20 @@ def _fill_vectors(sample: ScannedSample, window: Any, start: int, stop: int, vec
 
 
 @compile_helper
+def _prefetch_runs(sample: ScannedSample, slices: np.ndarray, index: int) -> None:
+    """Each of three dependent loads is prefetched for a nearer slice."""
+    runs, last = sample.runs, len(slices) - 1
+    prefetch_item(runs.first_runs, slices[np.uint64(min(index + 3 * _PREFETCH_SLICE_COUNT, last))].stratum)
+    run = runs.first_runs[np.uint32(slices[np.uint64(min(index + 2 * _PREFETCH_SLICE_COUNT, last))].stratum)]
+    prefetch_item(runs.starts, run)
+    prefetch_item(runs.row_counts, run)
+    prefetch_item(runs.levels, run)
+    run = runs.first_runs[np.uint32(slices[np.uint64(min(index + _PREFETCH_SLICE_COUNT, last))].stratum)]
+    for line in range(3):
+        prefetch_item(sample.first_ranks, runs.starts[np.uint64(run)] // LANE_COUNT + line * LANE_COUNT)
+
+
+@compile_helper
 def _list_spans(
     sample: ScannedSample,
     windows: np.ndarray,
@@ -168,10 +182,7 @@ def _list_spans(
     read_count, span_count, vector_count = counts[0], counts[1], counts[2]
     first_runs, run_levels = sample.runs.first_runs, sample.runs.levels
     for index, record in enumerate(slices):
-        following = slices[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(slices) - 1))]
-        prefetch_item(
-            sample.first_ranks, sample.runs.starts[first_runs[np.uint64(following.stratum)]] // LANE_COUNT + LANE_COUNT
-        )
+        _prefetch_runs(sample, slices, index)
         cell, window, stratum = np.uint64(record.cell), windows[np.uint64(record.window)], np.int64(record.stratum)
         main_run = first_run = first_runs[np.uint64(stratum)]
         while (

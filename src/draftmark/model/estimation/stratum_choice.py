@@ -115,7 +115,10 @@ def _list_marked_strata(
 def _choose_sets(
     candidates: np.ndarray, categories: np.ndarray, start_time: int, end_time: int, range_count: int, has_numbers: bool
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return [choice, (candidate, first stratum, end of its strata)], and the strata and group ids of all choices."""
+    """Return [choice, (candidate, first stratum, end of its strata)], and the strata and group ids of all choices.
+
+    A set without a masked column has all of its strata, which this does not list.
+    """
     passing = [np.flatnonzero(view_array(each[_MASK], np.bool_, (each[_VALUE_COUNT],))) for each in categories]
     value_counts, choices = np.empty(len(categories), np.int64), np.zeros((len(candidates), 3), np.int64)
     selections, best, no_strata = [], (np.inf, np.inf), np.empty(0, np.int32)
@@ -153,7 +156,7 @@ def _choose_sets(
             cost += row_count * count * (count * range_count > _MAX_SLICE_COUNT)
         if (rank, cost * factor) < best:
             best, selections[-1], choice = (rank, cost * factor), strata, choices[len(selections) - 1]
-            choice[0], choice[2] = candidate_index, count
+            choice[0], choice[2] = candidate_index, count if mask_count else 0
     choices, count = choices[: len(selections)], 0
     for choice in choices:
         choice[1], choice[2], count = count, count + choice[2], count + choice[2]
@@ -167,9 +170,8 @@ def _choose_sets(
 def _fill_choice(
     candidate: np.ndarray, categories: np.ndarray, selection: np.ndarray, strata: np.ndarray, group_ids: np.ndarray
 ) -> None:
-    """An empty `selection` stands for all strata."""
     for item in range(len(strata)):
-        strata[item], group_ids[item] = selection[item] if len(selection) else item, 0
+        strata[item], group_ids[item] = selection[item], 0
     for position, codes in enumerate(get_stratum_index(_get_record(candidate))[0].codes):
         category = categories[candidate[_COLUMNS + position]]
         code_map, stride = get_code_maps(category[_CODE_MAPS], candidate[_SYNOPSIS])[0], category[_STRIDE]
@@ -177,14 +179,24 @@ def _fill_choice(
             group_ids[item] += code_map[np.uint32(codes[np.uint32(strata[item])])] * stride
 
 
+def _list_all_strata(
+    view: TableView, index: int, columns: tuple[str, ...], *strides: int
+) -> tuple[np.ndarray, np.ndarray]:
+    codes = view.synopses[index].stratum_codes[columns]
+    group_ids = np.zeros(codes.shape[1], np.int64)
+    for name, own_codes, stride in zip(columns, codes, strides, strict=True):
+        group_ids += view.get_dictionary(name).code_maps[index].take(own_codes) * stride
+    return np.arange(len(group_ids), dtype=np.int32), group_ids
+
+
 def choose_strata(
     view: TableView, conditions: Conditions, strides: Mapping[str, int], range_count: int
-) -> tuple[Iterator[tuple[int, tuple[str, ...], np.ndarray, np.ndarray]], np.ndarray]:
+) -> Iterator[tuple[int, tuple[str, ...], np.ndarray, np.ndarray]]:
     """For each synopsis in the time ranges, yield its index, the columns of a set, and its strata and their group ids.
 
-    Also return all those ids. `strides` are those of the grouped categories. A set leaves a part for each combination
-    of those that it lacks. Prefer the set with the fewest rows times parts, among those with at most
-    MAX_FILTERED_PART_COUNT parts or else the fewest parts.
+    `strides` are those of the grouped categories. A set leaves a part for each combination of those that it lacks.
+    Prefer the set with the fewest rows times parts, among those with at most MAX_FILTERED_PART_COUNT parts or else the
+    fewest parts.
     """
     masks, times = conditions.code_masks, conditions.time_ranges
     names, categories = tuple(sorted({*strides, *masks})), list[int]()
@@ -195,4 +207,9 @@ def choose_strata(
     time_range = (times.item(0), times.item(-1)) if len(times) and range_count else (0, -(2**63))
     matrix = np.array(categories, np.int64).reshape(-1, _STRIDE + 1)
     choices, strata, ids = _choose_sets(fields, matrix, *time_range, range_count, bool(conditions.numbers))
-    return ((*keys[index], strata[start:stop], ids[start:stop]) for index, start, stop in choices.tolist()), ids
+    for candidate, start, stop in choices.tolist():
+        index, columns = keys[candidate]
+        if masks.keys().isdisjoint(columns):
+            yield index, columns, *view.get_shared(_list_all_strata, index, columns, *map(strides.get, columns))
+        else:
+            yield index, columns, strata[start:stop], ids[start:stop]
