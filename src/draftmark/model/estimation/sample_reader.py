@@ -31,9 +31,8 @@ from draftmark.model.vectors import (
 )
 
 # A staircase is a control's part of the prediction, as a function of its codes. Each pair has two steps, since the ends
-# of ranges make steps in pairs. A code above a step's limit gets its rise. A pair with _NO_LIMIT follows the last.
-_STEP_PAIR = np.dtype([("limit", "u8"), ("other_limit", "u8"), ("rise", "f8"), ("other_rise", "f8")])
-_NO_LIMIT = np.uint64(2**64 - 1)
+# of ranges make steps in pairs. A code above a step's limit gets its rise. An unused pair follows the last.
+_STEP_PAIR = np.dtype([("is_used", "i8"), ("limit", "u8"), ("other_limit", "u8"), ("rise", "f8"), ("other_rise", "f8")])
 _STEP_PAIR_BYTES = _STEP_PAIR.itemsize
 STAIRCASE_BYTES = _STEP_PAIR_BYTES * (MAX_STEP_COUNT // 2 + 1)
 
@@ -146,7 +145,7 @@ def _get_step_pair(address: int) -> Any:
 @compile_helper
 def _add_rises(staircase: int, codes: Vector, heights: Vector) -> Vector:
     pair = _get_step_pair(staircase)
-    while pair.limit != _NO_LIMIT:
+    while pair.is_used:  # Unlike a counted loop, LLVM does not unroll this one.
         heights = select(codes > pair.limit, heights + pair.rise, heights)
         heights = select(codes > pair.other_limit, heights + pair.other_rise, heights)
         staircase += _STEP_PAIR_BYTES
@@ -184,9 +183,9 @@ def fill_staircase(steps: Any, coefficients: tuple[float, float], staircase: int
         middle_height = compute_height(steps, step, coefficients)
         pair.limit, pair.other_limit, pair.rise = steps.codes[step], steps.codes[other], middle_height - height
         height = compute_height(steps, other, coefficients)
-        pair.other_rise = height - middle_height
+        pair.other_rise, pair.is_used = height - middle_height, True
         staircase += _STEP_PAIR_BYTES
-    _get_step_pair(staircase).limit = _NO_LIMIT
+    _get_step_pair(staircase).is_used = False
     return first_height
 
 
@@ -214,7 +213,11 @@ def read_times(
 def read_inverse_sizes(sample: ScannedSample, location: Location) -> Vector:
     address, width = np.int64(sample.size_codes.ctypes.data), np.int64(1)
     _prefetch_codes(address, width, location)
-    return view_doubles(ONE_BITS - (convert_lanes(_load_codes(address, width, location), np.int64) << CODE_SHIFT))
+    if location.indices_address:
+        codes = convert_lanes(_load_codes(address, width, location), np.int64)
+    else:
+        codes = convert_lanes(load_vector(address, location.first_row, np.uint8), np.int64)
+    return view_doubles(ONE_BITS - (codes << CODE_SHIFT))
 
 
 @compile_helper
