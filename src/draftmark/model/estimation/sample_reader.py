@@ -15,6 +15,7 @@ from draftmark.model.estimation.spans import MIXED
 from draftmark.model.jit import compile_helper
 from draftmark.model.synopsis.priorities import CODE_SHIFT, ONE_BITS
 from draftmark.model.vectors import (
+    CACHE_LINE_BYTES,
     LANE_COUNT,
     Mask,
     Vector,
@@ -80,10 +81,14 @@ def locate_copied_vector(sample: ScannedSample, vectors: np.ndarray, index: int)
 
 @compile_helper
 def _prefetch_codes(address: int, width: int, location: Location) -> None:
-    if location.next_indices_address:  # Rows that are further apart than these lanes overlap their misses anyway.
+    if location.next_indices_address:
         indices = view_array(location.next_indices_address, np.uint32, (LANE_COUNT,))
-        for lane in (0, 5, 10, 15):
-            prefetch_far(address + indices[lane] * width)
+        if np.uint32(indices[LANE_COUNT - 1] - indices[0]) * width > 3 * CACHE_LINE_BYTES:
+            for lane in range(LANE_COUNT):
+                prefetch_far(address + indices[lane] * width)
+        else:
+            for lane in (0, 5, 10, 15):
+                prefetch_far(address + indices[lane] * width)
     else:
         prefetch_far(address + location.next_first_row * width)
 
@@ -102,9 +107,9 @@ def _load_codes(address: int, width: int, location: Location) -> Vector:
 
 @compile_helper
 def _load_wide_codes(address: int, location: Location, dtype: Any) -> Vector:
-    _prefetch_codes(address + 4 * LANE_COUNT, np.int64(8), location)
     if location.indices_address:
         return gather_vector(address, load_vector(location.indices_address, 0, np.uint32), dtype)
+    prefetch_far(address + 8 * location.next_first_row + CACHE_LINE_BYTES)  # The second line of a vector.
     return load_vector(address, location.first_row, dtype)
 
 
