@@ -85,7 +85,9 @@ def _find_leaders(groups: GroupEstimates, top: TopGroups) -> tuple[np.ndarray, n
 
 
 def _find_rank_value(values: np.ndarray, rank: int) -> float:
-    return float(np.partition(values, -rank)[-rank])
+    """The first groups are usually the largest, so that their value of that rank excludes most others."""
+    lower_bound = np.partition(values[: _MIN_PRUNED_FACTOR * rank], -rank)[-rank]
+    return float(np.partition(values[~(values < lower_bound)], -rank)[-rank])
 
 
 def _bound_totals(
