@@ -1,8 +1,8 @@
 # The request path outside planning
 
 **Problem.** A query with trivial estimation and 100 groups cost 3.8 ms of gateway CPU at 25 queries/s, against a target of 1.
-**The target is missed: it now costs 2.8 ms.** These changes give 0.4 ms of that gain, and those to planning the rest. The Python client
-takes under half of its earlier CPU. This entry continues [request-cost.md](request-cost.md).
+**The target is missed: it now costs 2.8 ms.** These changes give 0.4 ms of that gain, and those to planning the rest.
+This entry continues [request-cost.md](request-cost.md).
 
 All figures are from four vCPUs of a Sapphire Rapids host at a load of 20 to 150, with 1M `freight` rows. One version's runs
 differ by up to 1.5 times.
@@ -30,8 +30,7 @@ The timers take 10 ms a second at any rate, in about 45 wake-ups. The processes 
 | 2. No generator-based context managers, no timer for each watermark wait, plain counters for the query metrics, and cached rights, views and model schemas | Not timed apart |
 | 3. One kernel converts all columns for JSON and PostgreSQL through Arrow's C data interface, dates and timestamps included | 100 rows of 8 columns, cold / warm: JSON 458 / 189 to 389 / 77 µs, PostgreSQL 409 / 130 to 306 / 55 |
 | 4. Arrow results reuse their metadata and need no stream writer; large ones are sent from their own buffers | 365 / 62 to 236 / 40 µs |
-| 5. The Python client uses sockets and httptools instead of httpx | 1.9 to 0.56 ms of client CPU a query; 1.45 before in the best run |
-| 6. The load benchmark does so instead of aiohttp | 1.33, 1.29, 1.33 to 0.78, 0.80, 0.81 ms a query at 30/s a process; 0.4 at 175/s |
+| 5. The load benchmark uses httptools instead of aiohttp | 1.33, 1.29, 1.33 to 0.78, 0.80, 0.81 ms a query at 30/s a process; 0.4 at 175/s. Timed before its connections were simplified. |
 
 Gateway CPU outside estimation in ms, `model` mode, one client. The three gateways shared one core, and took turns three times.
 
@@ -73,6 +72,7 @@ Three gateways on three cores, the standard mix.
 | Option | Why |
 |---|---|
 | A lease on the watermark, so that a query never waits | Not built. The order of watermarks would depend on clocks, and a suspension can stop them. |
+| Sockets and httptools in the Python client, instead of httpx | Commit a235507d, since reverted. A query took the client 0.56 ms instead of 1.45 to 1.9, but that CPU is not the gateway's, and users would depend on a new connection pool. urllib3 was not measured. |
 | Huge pages for the heap | 2.72, 2.80, 2.65 ms against 2.85, 3.07, 2.77, but forks would no longer share those pages. |
 | No result cache, so that results reuse warm memory | Standard mix: 2.79, 2.68, 2.50 ms against 2.64, 2.73, 2.67. |
 | A cached Arrow schema message | 149 µs against 142: comparing two schemas costs as much as encoding one. |

@@ -1,7 +1,8 @@
-"""HTTP/1.x framing in the server and in the client, without a cluster."""
+"""HTTP/1.x framing in the server and in the load benchmark, without a cluster."""
 
 import asyncio
 import re
+import ssl
 from contextlib import asynccontextmanager
 
 import pyarrow as pa
@@ -9,8 +10,7 @@ import pytest
 import uvloop
 from prometheus_client import CollectorRegistry
 
-from draftmark.client.http_messages import Endpoint, ResponseReader
-from draftmark.errors import DraftmarkError
+from draftmark.bench.load_connections import GatewayConnections
 from draftmark.gateway.api import QueryResult, StreamedResult, User
 from draftmark.protocols.http import connection
 from draftmark.protocols.http.server import HttpServer
@@ -120,10 +120,8 @@ def test_stream_for_http_1_0_ends_with_the_connection():
 
 def test_failed_stream_has_no_last_chunk():
     _, response = exchange_bytes(encode_query(b'{"sql": "failing stream"}', b""))
-    reader = ResponseReader()
-    assert reader.feed_bytes(response) is None
-    with pytest.raises(ConnectionError):
-        reader.feed_bytes(b"")
+    assert list_statuses(response) == [200]
+    assert not response.endswith(b"0\r\n\r\n")
 
 
 def test_expectation_is_answered_before_the_body():
@@ -153,31 +151,18 @@ def test_idle_connection_is_closed(monkeypatch):
     assert exchange_bytes() == ([], b"")
 
 
-@pytest.mark.parametrize(
-    ("response", "is_reusable"),
-    [
-        (b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nab", True),
-        (b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n1\r\nb\r\n0\r\n\r\n", True),
-        (b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nab", False),
-        (b"HTTP/1.0 200 OK\r\n\r\nab", False),
-    ],
-)
-def test_client_reads_each_framing(response, is_reusable):
-    reader = ResponseReader()
-    bodies = (reader.feed_bytes(response[index : index + 1]) for index in range(len(response) + 1))
-    assert (next(filter(None, bodies)), reader.status, reader.is_reusable) == (b"ab", 200, is_reusable)
+def test_load_benchmark_reads_whole_responses_and_replaces_a_lost_connection():
+    async def run():
+        async with open_connection() as (_, _, writer):
+            url = f"http://127.0.0.1:{writer.get_extra_info('peername')[1]}/"
+            connections = GatewayConnections(url, "token", ssl.create_default_context())
+            for _ in range(2):
+                for body, expected_rows in ((BODY, [1]), (b'{"sql": "stream"}', [1, 1])):
+                    status, content = await connections.post_query(body)
+                    assert (status, pa.ipc.open_stream(content).read_all()["n"].to_pylist()) == (200, expected_rows)
+                assert (await connections.post_query(b"{"))[0] == 400
+                with pytest.raises(ConnectionError, match="before the end"):
+                    await connections.post_query(b'{"sql": "failing stream"}')
+            connections.close()
 
-
-def test_client_refuses_a_truncated_body():
-    reader = ResponseReader()
-    assert reader.feed_bytes(b"HTTP/1.1 200 OK\r\nCONTENT-LENGTH: 3\r\n\r\nab") is None
-    with pytest.raises(ConnectionError, match="before the end"):
-        reader.feed_bytes(b"")
-
-
-def test_client_keeps_the_prefix_of_a_url_and_refuses_a_line_break_in_a_header():
-    endpoint = Endpoint("https://[::1]:8443/a b/", "token")
-    assert (endpoint.host, endpoint.port, endpoint.has_tls) == ("::1", 8443, True)
-    assert endpoint.encode_head("GET", "/ready", {}, 0).startswith(b"GET /a%20b/ready HTTP/1.1\r\nHost: [::1]:8443\r\n")
-    with pytest.raises(DraftmarkError, match="control character"):
-        endpoint.encode_head("GET", "/ready", {"Idempotency-Key": "a\r\nb: c"}, 0)
+    uvloop.run(run())

@@ -8,11 +8,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
 
+import httpx
 import psycopg
 import pytest
 
 import draftmark
-from draftmark.client.connection_pool import ConnectionPool
 from draftmark.cluster import start_cluster, stop_cluster
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.gateway import insert_attempts
@@ -85,16 +85,16 @@ def test_commit_of_a_disconnected_client_is_resumed(cluster, session, open_gatew
 
 
 def test_client_retries_an_insert_whose_response_is_lost(cluster, session, monkeypatch):
-    table, send_request, lost_responses = session.create_table("n BIGINT"), ConnectionPool.send_request, []
+    table, send_request, lost_responses = session.create_table("n BIGINT"), httpx.Client.request, []
 
     def lose_first_response(*arguments, **options):
         response = send_request(*arguments, **options)
         if not lost_responses:
-            lost_responses.append(response[0])
-            raise ConnectionResetError("connection reset")
+            lost_responses.append(response.status_code)
+            raise httpx.ReadError("connection reset")
         return response
 
-    monkeypatch.setattr(ConnectionPool, "send_request", lose_first_response)
+    monkeypatch.setattr(httpx.Client, "request", lose_first_response)
     with draftmark.connect([gateway.http_url for gateway in cluster.gateways], cluster.token) as client:
         for expected_count in (1, 2):
             assert client.query(f"/* comment */ insert INTO {table} VALUES (1)").command == "INSERT 0 1"

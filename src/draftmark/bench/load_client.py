@@ -5,19 +5,18 @@ import gc
 import ssl
 import time
 from collections.abc import Sequence
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
 import uvloop
 
+from draftmark.bench.load_connections import GatewayConnections
 from draftmark.bench.target import Target, wait_for_start
-from draftmark.client.http_messages import Endpoint, ResponseReader
 
 _GC_THRESHOLD = 50_000
 _MAX_IN_FLIGHT = 900
 _RESPONSE_TIMEOUT_S = 10.0
-_HEADERS = {"Accept": "application/vnd.apache.arrow.stream", "Content-Type": "application/json"}
 
 
 class ScheduledQuery(NamedTuple):
@@ -46,74 +45,11 @@ def send_queries(target: Target, schedule: Sequence[ScheduledQuery], mode: str) 
     return uvloop.run(_send_schedule(target, schedule, mode))
 
 
-class _Connection(asyncio.Protocol):
-    """Sends one request at a time."""
-
-    def __init__(self) -> None:
-        self.reader = ResponseReader()
-        self._response: asyncio.Future[bytes] | None = None
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-
-    def connection_lost(self, exc: BaseException | None) -> None:
-        self.data_received(b"")
-
-    def send_request(self, request: bytes) -> asyncio.Future[bytes]:
-        self._response = asyncio.get_running_loop().create_future()
-        self.transport.write(request)
-        return self._response
-
-    def data_received(self, data: bytes) -> None:
-        if self._response is None or self._response.done():
-            self.transport.abort()
-            return
-        try:
-            if (body := self.reader.feed_bytes(data)) is not None:
-                self._response.set_result(body)
-        except ConnectionError as error:
-            self._response.set_exception(error)
-
-
-class _GatewayClient:
-    def __init__(self, endpoint: Endpoint, ssl_context: ssl.SSLContext) -> None:
-        self._endpoint = endpoint
-        self._ssl_context = ssl_context if endpoint.has_tls else None
-        self._idle_connections: list[_Connection] = []
-
-    def close(self) -> None:
-        for connection in self._idle_connections:
-            connection.transport.abort()
-
-    async def post_query(self, body: bytes) -> tuple[int, bytes]:
-        """Return the status and the body of the response, or raise OSError."""
-        endpoint, idle_connections = self._endpoint, self._idle_connections
-        while idle_connections and idle_connections[-1].transport.is_closing():
-            idle_connections.pop()
-        if idle_connections:
-            connection = idle_connections.pop()
-        else:
-            connect = asyncio.get_running_loop().create_connection
-            _, connection = await connect(_Connection, endpoint.host, endpoint.port, ssl=self._ssl_context)
-        try:
-            content = await connection.send_request(
-                endpoint.encode_head("POST", "/v1/query", _HEADERS, len(body)) + body
-            )
-        except BaseException:
-            connection.transport.abort()
-            raise
-        if connection.reader.is_reusable:
-            idle_connections.append(connection)
-        else:
-            connection.transport.abort()
-        return connection.reader.status, content
-
-
 async def _send_schedule(target: Target, schedule: Sequence[ScheduledQuery], mode: str) -> list[Outcome]:
     outcomes: list[Outcome] = []
     in_flight: set[asyncio.Task[None]] = set()
 
-    async def send_query(query: ScheduledQuery, client: _GatewayClient) -> None:
+    async def send_query(query: ScheduledQuery, client: GatewayConnections) -> None:
         scheduled_s = start_s + query.offset_s
         send_delay_s = time.monotonic() - scheduled_s
         try:
@@ -133,7 +69,7 @@ async def _send_schedule(target: Target, schedule: Sequence[ScheduledQuery], mod
         outcomes.append(Outcome(query.query_index, status, latency_s, send_delay_s, rows_scanned, answer, watermark))
 
     ssl_context = ssl.create_default_context(cafile=target.ca_file)
-    clients = [_GatewayClient(Endpoint(url, target.token), ssl_context) for url in target.urls]
+    clients = [GatewayConnections(url, target.token, ssl_context) for url in target.urls]
     start_s = wait_for_start()
     for position, query in enumerate(schedule):
         if (delay_s := start_s + query.offset_s - time.monotonic()) > 0:

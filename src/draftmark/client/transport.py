@@ -2,16 +2,17 @@
 
 import os
 import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 
-import msgspec
+import httpx
 
-from draftmark.client.connection_pool import ConnectError, ConnectionPool
-from draftmark.client.http_messages import Endpoint
 from draftmark.errors import RETRYABLE_CODES, DraftmarkError, ErrorCode
 
+_CONNECT_TIMEOUT_S = 3.0
 _FIRST_CONTACT_TIMEOUT_S = 10.0
 _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
@@ -21,24 +22,31 @@ class Transport:
     """Thread-safe. Requests go to one gateway until it fails, then to the next."""
 
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None) -> None:
-        if not urls:
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "expected one or more http(s):// URLs, got none")
-        self._endpoints = [Endpoint(url, token) for url in urls]
-        self._urls = [endpoint.url for endpoint in self._endpoints]
+        if any("@" in url for url in urls):  # Errors name the URL.
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "a URL must not have credentials; pass them as the token")
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"expected one or more http(s):// URLs, got {list(urls)}")
+        if re.search(r"[\x00-\x1f\x7f\ud800-\udfff]", token):
+            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token contains a character that no token has")
+        self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._has_reached_gateway = False
-        self._ssl_context = ssl.create_default_context(cafile=ca_file)
-        self._pools: dict[int, list[ConnectionPool]] = {}  # By process id.
+        self._http_clients: dict[int, httpx.Client] = {}  # By process id.
+        self._create_http_client = partial(
+            httpx.Client,
+            headers={b"Authorization": f"Bearer {token.strip()}".encode()},
+            verify=ssl.create_default_context(cafile=ca_file),
+            trust_env=False,  # A proxy configured for the internet must not receive the token.
+        )
 
     def close(self) -> None:
-        for pool in self._get_pools():
-            pool.close()
+        self._get_http_client().close()
 
-    def _get_pools(self) -> list[ConnectionPool]:
+    def _get_http_client(self) -> httpx.Client:
         """On an inherited connection, a forked process could read the response to another process's request."""
         process_id = os.getpid()
-        return self._pools.get(process_id) or self._pools.setdefault(
-            process_id, [ConnectionPool(endpoint, self._ssl_context) for endpoint in self._endpoints]
+        return self._http_clients.get(process_id) or self._http_clients.setdefault(
+            process_id, self._create_http_client()
         )
 
     def send_request(
@@ -64,22 +72,25 @@ class Transport:
         while True:
             url_index = self._url_index
             url = self._urls[url_index]
+            timeout = httpx.Timeout(response_timeout_s, connect=_CONNECT_TIMEOUT_S)
             content = body(attempt_count) if callable(body) else body
             try:
-                status, response = self._get_pools()[url_index].send_request(
-                    method, path, headers or {}, content or b"", response_timeout_s
+                response = self._get_http_client().request(
+                    method, url + path, content=content, headers=httpx.Headers(headers, "utf-8"), timeout=timeout
                 )
-            except OSError as cause:
-                error = DraftmarkError(ErrorCode.UNAVAILABLE, f"no response from {url}: {cause}")
-                if not is_idempotent and not isinstance(cause, ConnectError):
+            except httpx.TransportError as cause:
+                error = DraftmarkError(
+                    ErrorCode.UNAVAILABLE, f"no response from {url}: {cause or type(cause).__name__}"
+                )
+                if not is_idempotent and not isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout):
                     raise DraftmarkError(error.code, f"{error}; the statement may have been executed") from cause
-                if isinstance(cause, TimeoutError):
+                if isinstance(cause, httpx.ReadTimeout):
                     response_timeout_s *= 2
             else:
                 self._has_reached_gateway = True
-                if status == 200:
-                    return response
-                error = _decode_error(url + path, status, response)
+                if response.status_code == 200:
+                    return response.content
+                error = _decode_error(response)
                 if error.code not in retried_codes:
                     raise error
             self._url_index = (url_index + 1) % len(self._urls)
@@ -95,11 +106,11 @@ class Transport:
                 backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
 
-def _decode_error(url: str, status: int, response: bytes) -> DraftmarkError:
+def _decode_error(response: httpx.Response) -> DraftmarkError:
     try:
-        error = msgspec.json.decode(response)["error"]
+        error = response.json()["error"]
         return DraftmarkError(ErrorCode(error["code"]), error["message"])
-    except (msgspec.DecodeError, ValueError, KeyError, TypeError):
+    except (ValueError, KeyError, TypeError):
         # A load balancer answered, or a server that is not a gateway.
-        code = ErrorCode.UNAVAILABLE if status in (429, 502, 503, 504) else ErrorCode.INTERNAL
-        return DraftmarkError(code, f"{url} returned HTTP {status}: {response[:800].decode(errors='replace')[:200]}")
+        code = ErrorCode.UNAVAILABLE if response.status_code in (429, 502, 503, 504) else ErrorCode.INTERNAL
+        return DraftmarkError(code, f"{response.url} returned HTTP {response.status_code}: {response.text[:200]}")
