@@ -11,12 +11,19 @@ import uvloop
 from prometheus_client import CollectorRegistry
 
 from draftmark.bench.load_connections import GatewayConnections
+from draftmark.cluster.certificates import issue_certificate
 from draftmark.gateway.api import QueryResult, StreamedResult, User
 from draftmark.protocols.http import connection
 from draftmark.protocols.http.server import HttpServer
+from draftmark.tls import create_server_context
 
 BODY = b'{"sql": "SELECT 1"}'
 ROWS = pa.table({"n": [1]})
+
+
+def create_rows(row_count):
+    numbers = pa.array(range(row_count), pa.int64())
+    return pa.table({"n": numbers, "n_low": numbers, "text": numbers.cast(pa.string())})
 
 
 class FakeGateway:
@@ -45,7 +52,7 @@ class FakeGateway:
                 self.was_cancelled.set()
         if request.sql.endswith("stream"):
             return StreamedResult(ROWS, "watermark", 0.95, more_rows=generate_rows())
-        return QueryResult(ROWS, "watermark", 0.95)
+        return QueryResult(create_rows(int(request.sql)) if request.sql.isdigit() else ROWS, "watermark", 0.95)
 
 
 @asynccontextmanager
@@ -164,5 +171,21 @@ def test_load_benchmark_reads_whole_responses_and_replaces_a_lost_connection():
                 with pytest.raises(ConnectionError, match="before the end"):
                     await connections.post_query(b'{"sql": "failing stream"}')
             connections.close()
+
+    uvloop.run(run())
+
+
+def test_arrow_results_of_every_size_arrive_whole_over_tls(tmp_path):
+    tls = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"])
+
+    async def run():
+        server = HttpServer(FakeGateway(), CollectorRegistry())
+        url = f"https://127.0.0.1:{await server.start('127.0.0.1', 0, create_server_context(tls))}"
+        connections = GatewayConnections(url, "token", ssl.create_default_context(cafile=tls.ca_file))
+        for row_count in (0, 100, 2000, 60_000, 200_000, 400_000):
+            _, content = await connections.post_query(b'{"sql": "%d"}' % row_count)
+            assert pa.ipc.open_stream(content).read_all() == create_rows(row_count)
+        connections.close()
+        await server.close()
 
     uvloop.run(run())
