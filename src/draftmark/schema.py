@@ -105,6 +105,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     # The generated columns that some models lack. Those models read them as NULL, so plans use their expressions.
     unmodeled_columns: tuple[str, ...] = ()
     primary_key: PrimaryKey | None = None
+    first_tick: int = 0  # The watermark at which it replaced another table. No query reads it at an earlier one.
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""

@@ -275,7 +275,7 @@ def _plan_creation(
     truncated_tick = source.truncated_tick and max(source.truncated_tick - tick_offset, 1)
     schema = replace(source, name=name, table_id=table_id, origin=origin, truncated_tick=truncated_tick)
     schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0)
-    schema = replace(schema, may_be_outdated=False, dropped_tick=0)
+    schema = replace(schema, may_be_outdated=False, dropped_tick=0, first_tick=0)
     return {get_table_key(name): encode_record(schema)}
 
 

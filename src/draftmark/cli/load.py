@@ -3,8 +3,9 @@
 import codecs
 import os
 import time
+import uuid
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -61,6 +62,7 @@ def _parse_column_type(text: str) -> Column:
 @click.command()
 @pass_client
 @click.option("--create", is_flag=True, help="Infer and create the table if it does not exist.")
+@click.option("--replace", "replaces", is_flag=True, help="Replace all rows of the table at one watermark.")
 @click.option("--local", is_flag=True, help="Store the rows in this server's shards, at low priority.")
 @click.option(
     "--column-type",
@@ -91,6 +93,7 @@ def _parse_column_type(text: str) -> Column:
 def load(
     client: Client,
     create: bool,
+    replaces: bool,
     local: bool,
     declared_columns: tuple[Column, ...],
     excluded_names: tuple[str, ...],
@@ -114,6 +117,8 @@ def load(
         raise click.BadParameter(str(error), param_hint="--encoding") from None
     if declared_columns and not create:
         raise click.UsageError("--column-type needs --create")
+    if replaces and local:
+        raise click.UsageError("--replace cannot be combined with --local, since each server would replace the table")
     if local:
         os.nice(_LOCAL_NICENESS)
         client.is_local_load = True
@@ -124,6 +129,9 @@ def load(
         inference = SchemaInference(declared_columns, notation.epoch_unit)
         schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), files, inference)
         _check_declared_types(schema, declared_columns)
+        target_name, replaces = schema.name, replaces and bool(schema.table_id)
+        if replaces:
+            schema = stack.enter_context(_create_staging_table(client, schema))
         loader = FileLoader(client, schema, files, load_id)
         validated_files = validate_files(files, partial(loader.validate_file, progress=progress))
         if not schema.table_id:
@@ -145,8 +153,11 @@ def load(
         watermark = _wait_until_visible(client, schema)
         if client.get_table(schema.name).table_id != schema.table_id:
             raise _make_replaced_error(schema)
+        if replaces:
+            statement = f"ALTER TABLE {quote_identifier(target_name)} SET (replace_with = '{schema.name}')"
+            watermark = client.query(statement).watermark
     elapsed_s = time.monotonic() - started_s
-    click.echo(f"Loaded {row_count:,} rows into {schema.name} in {elapsed_s:.1f} s; visible at watermark {watermark}")
+    click.echo(f"Loaded {row_count:,} rows into {target_name} in {elapsed_s:.1f} s; visible at watermark {watermark}")
 
 
 def _create_progress_bar() -> Progress:
@@ -202,6 +213,19 @@ def _create_table(client: Client, schema: TableSchema) -> TableSchema:
     if created.columns[: len(schema.columns)] != schema.columns:
         raise _make_replaced_error(schema)
     return created
+
+
+@contextmanager
+def _create_staging_table(client: Client, schema: TableSchema) -> Iterator[TableSchema]:
+    """Each load has its own, so that concurrent ones cannot mix their rows."""
+    name = f"replacing_{uuid.uuid4().hex[:16]}"
+    try:
+        client.query(f"CREATE TABLE {name} (LIKE {quote_identifier(schema.name)} INCLUDING ALL)")
+        yield client.get_table(name)
+    except BaseException:
+        with suppress(DraftmarkError):
+            client.query(f"DROP TABLE IF EXISTS {name}")
+        raise
 
 
 def _make_replaced_error(schema: TableSchema) -> DraftmarkError:

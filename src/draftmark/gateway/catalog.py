@@ -15,7 +15,7 @@ import itertools
 import logging
 import time
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -167,9 +167,16 @@ class Catalog:
                 self._pending_origins.remove(origin)
 
     async def commit_change(
-        self, create_writes: Callable[[], Mapping[str, bytes | None]], timeout_s: float, invalidates_copies: bool = True
+        self,
+        create_writes: Callable[[], Mapping[str, bytes | None]],
+        timeout_s: float,
+        invalidates_copies: bool = True,
+        read_conditions: Callable[[], Awaitable[dict[str, int]]] | None = None,
     ) -> None:
-        """Commit `create_writes()`, a function of the current catalog, and return once a majority shows the change."""
+        """Commit `create_writes()`, a function of the current catalog, and return once a majority shows the change.
+
+        `read_conditions` returns the revisions that other keys must still have at the commit.
+        """
         try:
             async with asyncio.timeout(timeout_s):
                 revision = None
@@ -180,8 +187,9 @@ class Catalog:
                     await self._wait_for_majority(expected_revision)  # A refusal also reveals the catalog.
                     change_id = version.value[:_CHANGE_ID_BYTES] if version else bytes(_CHANGE_ID_BYTES)
                     value = (uuid.uuid4().bytes if invalidates_copies else change_id) + uuid.uuid4().bytes
+                    expected = {**(await read_conditions() if read_conditions else {}), VERSION_KEY: expected_revision}
                     writes = {**create_writes(), VERSION_KEY: value}
-                    revision = await self._coordinator.commit_transaction({VERSION_KEY: expected_revision}, writes)
+                    revision = await self._coordinator.commit_transaction(expected, writes)
                 await self._wait_for_majority(revision)
         except TimeoutError:
             message = "the coordinator did not confirm the statement within timeout_ms; it may still take effect"

@@ -21,7 +21,14 @@ from draftmark.gateway.sql_views import (
     plan_dependent_drops,
     plan_view_writes,
 )
-from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, derive_owner_id, require_owner
+from draftmark.gateway.users import (
+    ADMIN_USER_NAME,
+    UserRecord,
+    create_credentials,
+    derive_owner_id,
+    require_creator,
+    require_owner,
+)
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import (
     AddColumn,
@@ -42,7 +49,7 @@ from draftmark.sql.parsing.statements import (
     RenameTable,
     SetTableOptions,
 )
-from draftmark.sql.parsing.table_definitions import alter_table
+from draftmark.sql.parsing.table_definitions import alter_table, copy_definition
 
 MAX_TABLE_COUNT = 1000
 MAX_USER_COUNT = 10_000
@@ -145,22 +152,17 @@ def _plan_table_writes(
             return {}
         check_name_is_free(catalog.relations, name)
         check_table_limit(catalog, 1)
-        return {
-            key: encode_record(
-                replace(
-                    statement.schema,
-                    table_id=uuid.uuid4().hex[:16],
-                    has_complete_keys=True,
-                    owner_id=derive_owner_id(user),
-                )
-            )
-        }
+        schema = statement.schema
+        if statement.template_name is not None:
+            if statement.template_name not in catalog.tables:
+                raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{statement.template_name}" does not exist')
+            schema = copy_definition(catalog.tables[statement.template_name], name)
+        schema = replace(schema, table_id=uuid.uuid4().hex[:16], has_complete_keys=True, owner_id=derive_owner_id(user))
+        return {key: encode_record(schema)}
     if name in catalog.relations.views:
         raise build_invalid_error(f'"{name}" is a view, not a table')
     if isinstance(statement, DropTable) and existing:
-        if user.role != "admin" and existing.owner_id != derive_owner_id(user):  # Also if it has no recorded owner.
-            message = f'permission denied: only an admin or its creator can drop table "{name}"'
-            raise DraftmarkError(ErrorCode.FORBIDDEN, message)
+        require_creator(user, existing)
         return plan_table_drop(existing) | plan_dependent_drops(catalog.relations, name, statement.is_cascading, user)
     if isinstance(statement, DropTable) and statement.if_exists:
         return {}

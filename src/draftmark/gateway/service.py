@@ -56,6 +56,7 @@ from draftmark.gateway.sources import Engines, ExactSource
 from draftmark.gateway.sql_views import ResolvedSelect, check_name_is_free, list_readable_views, resolve_select
 from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.gateway.stream_positions import StreamPositions
+from draftmark.gateway.table_replacement import TableReplacer
 from draftmark.gateway.users import (
     USERS_SCHEMA,
     can_see_table,
@@ -87,6 +88,7 @@ from draftmark.sql.parsing.statements import (
     Explain,
     Insert,
     OptimizeTable,
+    ReplaceTable,
     Select,
     SetTableOptions,
     Show,
@@ -141,6 +143,7 @@ class GatewayService:
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
         self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows, self.find_used_keys)
+        self._replacer = TableReplacer(context.coordinator, self._catalog, self._view_cache)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
         execute_locally = partial(self._admit_statement, self._execute_locally)
         self._offloader = QueryOffloader(context.gateway_config, load, execute_locally, self.metrics.registry)
@@ -286,7 +289,10 @@ class GatewayService:
         resolved = await self._resolve_select(
             statement.select if isinstance(statement, Explain) else statement, user, timeout_s
         )
-        select, now = resolved.select, request.now or datetime.now(UTC)
+        for each in resolved.schemas:
+            if each.first_tick:
+                arrival_time += await self._replacer.wait_for_first_tick(each, request, backlog_entry)
+        select, now, first_request = resolved.select, request.now or datetime.now(UTC), request
         if resolved.view_digest:  # Results are cached by their SQL, in which no NUL can occur.
             request = replace(request, sql=f"{request.sql}\0{resolved.view_digest}")
 
@@ -305,7 +311,12 @@ class GatewayService:
             await self._catalog.confirm_tables(schemas, self._view_cache.latest_rows, timeout_s)
             return result
 
-        return await self._choose_main_table(resolved, request, now, run_query)
+        try:
+            return await self._choose_main_table(resolved, request, now, run_query)
+        except DraftmarkError:
+            if not await self._replacer.has_replaced_table(resolved.schemas):
+                raise
+        return await self._answer_query(statement, first_request, user, time.monotonic(), backlog_entry)
 
     async def prepare_insert(self, request: QueryRequest, user: User) -> PreparedInsert:
         async def parse_and_evaluate(request: QueryRequest, user: User, backlog_entry: BacklogEntry) -> PreparedInsert:
@@ -573,7 +584,7 @@ class GatewayService:
 
     async def _execute_command(
         self,
-        statement: CatalogStatement | DeleteRows | TruncateTable | OptimizeTable | Show,
+        statement: CatalogStatement | DeleteRows | TruncateTable | ReplaceTable | OptimizeTable | Show,
         request: QueryRequest,
         user: User,
     ) -> QueryResult:
@@ -596,6 +607,11 @@ class GatewayService:
         if isinstance(statement, Show):
             command = "SHOW"
             rows = await self._list_subject(statement, await self._authorize_user(user, "restricted", timeout_s))
+        elif isinstance(statement, ReplaceTable):
+            command = "ALTER TABLE"
+            await self._replacer.replace_table(
+                statement, await self._authorize_user(user, "writer", timeout_s), deadline
+            )
         elif isinstance(statement, OptimizeTable):
             command = "OPTIMIZE"
             await self._authorize_user(user, "writer", timeout_s)

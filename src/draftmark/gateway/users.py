@@ -99,6 +99,13 @@ def require_owner(user: User, schema: TableSchema) -> None:
         raise DraftmarkError(ErrorCode.FORBIDDEN, message)
 
 
+def require_creator(user: User, schema: TableSchema) -> None:
+    """Unlike `require_owner`, this refuses a writer if the table has no recorded owner."""
+    if user.role != "admin" and schema.owner_id != derive_owner_id(user):
+        message = f'permission denied: only an admin or its creator can drop table "{schema.name}"'
+        raise DraftmarkError(ErrorCode.FORBIDDEN, message)
+
+
 def require_role(user: User | UserRecord, role: Role) -> None:
     if ROLES.index(user.role) < ROLES.index(role):
         message = f'permission denied: this needs the role {role}, and user "{user.name}" has the role {user.role}'

@@ -204,6 +204,11 @@ def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
     if not reader.accept_words("("):
         reader.expect_end("CREATE TABLE")
         raise reader.build_syntax_error("a column list")
+    if reader.accept_words("like"):
+        template_name = reader.read_table_name()
+        if not reader.accept_words("including", "all", ")"):
+            raise build_unsupported_error("this form of LIKE", "only (LIKE table INCLUDING ALL) is supported")
+        return statements.CreateTable(schema, if_not_exists, template_name)
     not_null_names, keys = [], list[list[str]]()
     while not (schema.columns or keys) or reader.accept_words(","):
         if key_names := _read_key_constraint(reader):
@@ -221,7 +226,7 @@ def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
     return statements.CreateTable(schema, if_not_exists)
 
 
-def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
+def _parse_alter_table(reader: TokenReader) -> statements.AlterTable | statements.ReplaceTable:
     table_name = reader.read_table_name()
     if reader.accept_words("add"):
         reader.accept_words("column")
@@ -236,6 +241,10 @@ def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
         if_exists = reader.accept_words("if", "exists")
         column_name = reader.read_name("a column name")
         return statements.DropColumn(table_name, column_name, if_exists, _read_drop_behavior(reader))
+    if reader.accept_words("set", "(", "replace_with", "="):  # The form of an option is valid in PostgreSQL's grammar.
+        source_name = reader.read_string("the value of replace_with")
+        reader.expect_word(")")
+        return statements.ReplaceTable(table_name, source_name)
     if reader.accept_words("rename", "to"):
         return statements.RenameTable(table_name, reader.read_name("a table name"))
     if reader.accept_words("rename"):

@@ -40,6 +40,7 @@ class Explain(msgspec.Struct, frozen=True):
 class CreateTable(msgspec.Struct, frozen=True):
     schema: TableSchema
     if_not_exists: bool = False
+    template_name: str | None = None  # With LIKE, `schema` has only the name.
 
 
 class CreateTableAs(msgspec.Struct, frozen=True):
@@ -117,6 +118,11 @@ class TruncateTable(msgspec.Struct, frozen=True):
     table_name: str
 
 
+class ReplaceTable(msgspec.Struct, frozen=True):
+    table_name: str
+    source_name: str
+
+
 class OptimizeTable(msgspec.Struct, frozen=True):
     table_name: str
 
@@ -162,7 +168,7 @@ AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptio
 UserStatement = CreateUser | AlterUser | DropUser
 GrantStatement = ChangeGrants | ChangeMemberships
 CatalogStatement = CreateTable | DropTable | AlterTable | CreateView | DropView | UserStatement | GrantStatement
-RowStatement = Insert | CreateTableAs | DeleteRows | TruncateTable
+RowStatement = Insert | CreateTableAs | DeleteRows | TruncateTable | ReplaceTable
 Statement = Select | Explain | Show | CatalogStatement | RowStatement | OptimizeTable
 
 
@@ -170,6 +176,8 @@ def list_read_names(statement: Statement | None) -> tuple[str, ...]:
     """Return the tables and views whose rows `statement` reads or deletes."""
     if isinstance(statement, TruncateTable | DropTable | OptimizeTable):
         return (statement.table_name,)
+    if isinstance(statement, ReplaceTable):
+        return statement.table_name, statement.source_name
     if isinstance(statement, Insert | CreateTableAs):
         return statement.select.query.table_names
     select = statement.count_query if isinstance(statement, DeleteRows) else statement
@@ -180,4 +188,4 @@ def is_irreversible(statement: Statement) -> bool:
     """Return whether `statement` discards something that no later statement can bring back."""
     if isinstance(statement, SetTableOptions):
         return statement.options.get("retention") is not None
-    return isinstance(statement, DeleteRows | TruncateTable | DropTable | DropColumn | DropUser)
+    return isinstance(statement, DeleteRows | TruncateTable | ReplaceTable | DropTable | DropColumn | DropUser)

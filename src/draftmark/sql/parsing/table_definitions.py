@@ -98,6 +98,20 @@ def _check_keyed_column_name(name: str) -> None:
         raise build_invalid_error(message)
 
 
+def copy_definition(schema: TableSchema, name: str) -> TableSchema:
+    """Return the columns, with their indices, and the options of `schema`, without the state of its rows."""
+    return TableSchema(
+        name,
+        schema.columns,
+        time_column=schema.time_column,
+        group_columns=schema.group_columns,
+        placement=schema.placement,
+        retention_us=schema.retention_us,
+        fixed_placement_column=schema.fixed_placement_column,
+        primary_key=schema.primary_key,
+    )
+
+
 def alter_table(schema: TableSchema, statement: AlterTable) -> TableSchema:
     match statement:
         case AddColumn(column=column):
