@@ -80,6 +80,14 @@ pandas and dbt insert inside transaction blocks. Storing at once would leave row
 double them. The session therefore holds the rows until its commit. A statement that would miss them is refused: storing
 them early for it would break `ROLLBACK` silently.
 
+## Replacing a table
+
+| Option for `load --replace` | Outcome |
+|---|---|
+| Freeze the table's view during the load, and then truncate through that tick | A killed load leaves the table frozen, and an abort must delete other writers' rows. |
+| Two renames | A query can find no table, and views and grants stay with the old one. |
+| **One catalog change, atomic with a read of the issued tick** | Chosen. Every later view lacks the old table, so a gateway with an outdated catalog notices, and runs the query again. |
+
 ## Views
 
 A view stores its text, and for each name in it the relation's id and the column names of that moment. Inlining restores

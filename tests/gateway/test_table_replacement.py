@@ -34,22 +34,27 @@ def test_joins_see_each_version_whole_and_in_order(session, other_session, load_
     session.run_query(f"INSERT INTO {table} SELECT n, 1 FROM generate_series(0, 99) n")
     sql, is_done = f"SELECT SUM(version) FROM {facts} JOIN {table} USING (lane)", threading.Event()
 
-    def read_answers(each, mode):
-        answers, is_last = [], False
-        while not is_last:
-            is_last, answer = is_done.wait(0.02), each.run_query(sql, mode=mode)
-            answers.append((answer["watermark"], answer["rows"][0][0]))
-        return answers
+    def read_answer(each, mode):
+        answer = each.run_query(sql, mode=mode)
+        answers.add((answer["watermark"], answer["rows"][0][0]))
 
+    def read_until_done(each, mode):
+        while not is_done.wait(0.02):
+            read_answer(each, mode)
+
+    answers = set()
+    read_answer(session, "exact")
     with ThreadPoolExecutor(2) as executor:
-        readers = [
-            executor.submit(read_answers, session, "exact"),
-            executor.submit(read_answers, other_session, "auto"),
-        ]
-        results = [load_text(table, "lane,version\n" + "".join(f"{n},{v}\n" for n in range(100))) for v in (2, 3)]
-        is_done.set()
-    assert all(f"Loaded 100 rows into {table}" in result.stdout for result in results)
-    answers = sorted({answer for reader in readers for answer in reader.result()})
+        readers = executor.map(read_until_done, (session, other_session), ("exact", "auto"))
+        try:
+            for version in (2, 3):
+                result = load_text(table, "lane,version\n" + "".join(f"{lane},{version}\n" for lane in range(100)))
+                assert f"Loaded 100 rows into {table}" in result.stdout
+                read_answer(other_session, "auto")
+        finally:
+            is_done.set()
+    list(readers)
+    answers = sorted(answers)
     totals = [total for _, total in answers]
     assert (set(totals), totals, len(dict(answers))) == ({1000, 2000, 3000}, sorted(totals), len(answers))
     assert_error(session.post_query(sql, mode="exact", as_of=answers[0][0]), 400, "invalid_request", "was replaced")
