@@ -1,8 +1,8 @@
 # The speed of queries on synopses
 
 The first correct estimator took 21 ms a query. A gateway may spend 6 ms in all, so the target for estimation was a mean of
-3 ms and a p99 of 30. At 4 billion rows, the cost of a sampled row also limits the accuracy. **It now takes 10.9 ms, with a
-p99 of 47, so the target is missed.**
+3 ms and a p99 of 30. At 4 billion rows, the cost of a sampled row also limits the accuracy. The first changes brought it to 10.9 ms,
+with a p99 of 47. [A second round](estimation-speed.md) replaced the scan in blocks, and has the present figures.
 
 All figures are for `freight` with 400M rows in four streamed synopses (12.5M sampled rows), and its 400 queries. They are
 times of `estimate_groups` on one vCPU of a shared Zen 5 host at 2.9 GHz, with a load average of 17 to 37 on 32 vCPUs. The
