@@ -10,12 +10,14 @@ from draftmark.errors import DraftmarkError
 from draftmark.model.estimation.filters import ValueSet, convert_ranges
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
 from draftmark.model.estimation.table_view import TableView
+from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.vectors import view_array
 from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows, match_values
 from draftmark.sql.aggregation import And, ExpressionCondition, Predicate, RangeCondition, TextCondition
 from draftmark.sql.planning.predicate_algebra import NO_ROWS, combine_predicates, has_expressions
 from draftmark.storage_types import StorageType
 
-_MAX_HASHED_VALUE_COUNT = 128  # Hashing more for each view costs more than the calls of Arrow that it saves.
+_MAX_COMPARED_TEXT_COUNT = 8  # With more texts in a list, Arrow's hash table is faster than a pass for each.
 
 
 class Conditions(NamedTuple):
@@ -67,22 +69,42 @@ def _find_hulls(predicate: Predicate) -> dict[str, Predicate]:
     }
 
 
-def _hash_dictionary(view: TableView, name: str) -> dict[str, int]:
-    return {text: code for code, text in enumerate(view.get_dictionary(name).values.to_pylist()) if code}
+def _locate_texts(view: TableView, name: str) -> tuple[int, int]:
+    """Return the addresses of the offsets and of the bytes of a dictionary."""
+    _, offsets, content = (values := view.get_dictionary(name).values).buffers()
+    return offsets.address + 4 * values.offset, content.address if content else 0
+
+
+@compile_hot_kernel
+def _mark_text(offsets_address: int, content_address: int, text: bytes, is_match: bool, mask: np.ndarray) -> None:
+    """Set the item of `mask` for `text` to `is_match`, if the dictionary has it."""
+    offsets = view_array(offsets_address, np.int32, (len(mask) + 1,))
+    for code in range(1, len(mask)):
+        if offsets[code + 1] - offsets[code] == len(text):
+            value, length = view_array(content_address + offsets[code], np.uint8, (len(text),)), 0
+            while length < len(text) and value[np.uint64(length)] == text[length]:
+                length += 1
+            if length == len(text):
+                mask[code] = is_match
+                return
 
 
 def _match_dictionary(view: TableView, name: str, condition: Predicate) -> np.ndarray:
     dictionary = view.get_dictionary(name).values
     if not isinstance(condition, RangeCondition | TextCondition):
         return match_rows(condition, pa.table({name: dictionary}))
-    if type(condition) is TextCondition and condition.operator == "in" and len(dictionary) <= _MAX_HASHED_VALUE_COUNT:
-        codes, is_negated = view.get_shared(_hash_dictionary, name), condition.is_negated
-        matches = bytearray([condition.matches_null]) + bytes([is_negated]) * len(codes)
-        for text in codes.keys() & condition.operands:
-            matches[codes[text]] = not is_negated
-        return np.frombuffer(matches, np.bool_)
-    mask = np.empty(len(dictionary), np.bool_)  # Arrow is much slower with a NULL, which has the first code.
-    mask[0], mask[1:] = condition.matches_null, match_values(condition, dictionary.slice(1))
+    mask = np.empty(len(dictionary), np.bool_)
+    if (
+        isinstance(condition, TextCondition)
+        and condition.operator == "in"
+        and len(condition.operands) <= _MAX_COMPARED_TEXT_COUNT
+    ):
+        mask.fill(condition.is_negated)
+        for text in condition.operands:
+            _mark_text(*view.get_shared(_locate_texts, name), text.encode(), not condition.is_negated, mask)
+    else:  # Arrow is much slower with a NULL, which has the first code.
+        mask[1:] = match_values(condition, dictionary.slice(1))
+    mask[0] = condition.matches_null
     return mask
 
 

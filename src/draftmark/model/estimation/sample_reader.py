@@ -1,6 +1,6 @@
 """Reads and filters one vector of sampled rows in registers. Each load prefetches the same column of a later vector.
 
-Columns are passed by address, since their widths differ. journal/synopsis-query-speed.md compares other loops.
+Columns are passed by address, since their widths differ. journal/estimation-speed.md has the measurements.
 """
 
 from typing import Any, NamedTuple

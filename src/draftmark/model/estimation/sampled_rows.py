@@ -13,7 +13,15 @@ from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import StratumChoice
 from draftmark.model.estimation.sample_layout import SampleRows
 from draftmark.model.estimation.sample_reader import apply_filter, locate_vector
-from draftmark.model.estimation.source_table import SourceTable, get_filters, get_sample, get_selection
+from draftmark.model.estimation.source_table import (
+    SourceTable,
+    get_filters,
+    get_sample,
+    get_selection,
+    get_set,
+    get_stratum_index,
+    get_time_profile,
+)
 from draftmark.model.estimation.spans import (
     VECTOR,
     count_vectors,
@@ -24,6 +32,7 @@ from draftmark.model.estimation.spans import (
 )
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.time_windows import count_rows_before
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE
 from draftmark.model.vectors import LANE_COUNT, broadcast, pack_mask, unpack_mask
@@ -98,6 +107,30 @@ def _list_rows(
     return indices, weights, scales
 
 
+@compile_kernel
+def _choose_levels(
+    table: SourceTable, groups: np.ndarray, time_range: tuple[int, int], row_budget: float, level: int, min_level: int
+) -> tuple[np.ndarray, float]:
+    """Return the level of each selected stratum of a sample of `level`, and about the number of rows to read."""
+    source = table.sources[0]
+    (profile, selection), row_counts = (
+        (get_time_profile(source), get_selection(source)),
+        get_stratum_index(get_set(source))[1],
+    )
+    time_rows = count_rows_before(profile, time_range[1]) - count_rows_before(profile, time_range[0])
+    supplies, share = np.zeros(groups.max() + 1), selection.sample_rate * time_rows / profile[1][-1]
+    for index, group in enumerate(groups):
+        supplies[group] += row_counts[selection.strata[index]] * share
+    max_count, remaining = 1.0, row_budget
+    for index, supply in enumerate(np.sort(supplies)):
+        max_count, remaining = max(max_count, remaining / (len(supplies) - index)), remaining - supply
+    levels, row_count = np.empty(len(supplies), np.int64), 0.0
+    for group, supply in enumerate(supplies):
+        octave = max(int(np.rint(np.log2(max(supply / max_count, 1.0)))), (min_level - level) // LEVELS_PER_OCTAVE)
+        levels[group], row_count = level + LEVELS_PER_OCTAVE * octave, row_count + supply / 2.0**octave
+    return levels[groups], row_count
+
+
 def list_rows(
     view: TableView, choice: StratumChoice, conditions: Conditions, row_budget: float, min_level: int = 0
 ) -> WeightedRows:
@@ -111,15 +144,9 @@ def list_rows(
     )
     if not (compiled := compile_sources(view, [source], [*conditions.numbers, *conditions.code_masks], 0)).sources:
         return WeightedRows(stored.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(choice.strata)))
-    time_share = np.diff(np.interp([start - 1.0, end + 1.0], *stored.time_profile))[0] / stored.row_count
     groups = np.unique(choice.group_ids, return_inverse=True)[1] if choice.group_ids.any() else choice.group_ids
-    supplies = np.bincount(groups, stored.stratum_row_counts[choice.columns].take(choice.strata))
-    ascending = np.sort(supplies := supplies * stored.sample_rate * time_share)
-    max_count = ((row_budget - ascending.cumsum() + ascending) / np.arange(len(ascending), 0, -1)).max()
-    octaves = np.rint(np.log2(np.maximum(supplies / max(max_count, 1), 1))).astype(np.int64)
-    octaves = np.maximum(octaves, (min_level - stored.level) // LEVELS_PER_OCTAVE)
-    charge_bytes(int(_ROW_BYTES * (supplies / 2.0**octaves).sum()), "the sampled rows")
-    levels = stored.level + LEVELS_PER_OCTAVE * octaves.take(groups)
+    levels, row_count = _choose_levels(compiled.table, groups, (start, end), float(row_budget), stored.level, min_level)
+    charge_bytes(int(_ROW_BYTES * row_count), "the sampled rows")
     return WeightedRows(stored.rows, *_list_rows(compiled.table, levels, start, end))
 
 
@@ -132,7 +159,9 @@ def evaluate_listed_rows(
         return listed, np.ones(len(listed.indices))
     if not predicate.operands and isinstance(operand, str) and (column := listed.rows.columns.get(operand)):
         values, is_null = column.decode_values(listed.indices)
-        return listed, np.where(is_null, np.nan, values)
+        values = values.astype(np.float64, copy=False)
+        values[is_null] = np.nan
+        return listed, values
     batches = evaluate_sample(view, index, listed.rows, listed.indices, predicate, operand)
     matches, values = map(np.concatenate, zip(*batches, strict=True))
     return listed._replace(indices=listed.indices.take(matches), weights=listed.weights.take(matches)), values

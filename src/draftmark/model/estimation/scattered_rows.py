@@ -65,10 +65,10 @@ def select_base(grouping: Grouping, choice: StratumChoice) -> tuple[Grouping, np
 
 def locate_rows(grouping: Grouping, index: int, rows: SampleRows, indices: np.ndarray) -> np.ndarray:
     """Return the cells of passing rows of the synopsis `index`. They are negative for groups that are not listed."""
-    stored, group_ids = grouping.view.synopses[index], np.zeros(len(indices), np.int64)
-    require_columns(stored, grouping.axes)
-    for axis, stride in grouping.strides.items():
-        group_ids += axis.find_positions(index, rows, indices) * stride if axis.name in stored.column_names else 0
+    require_columns(stored := grouping.view.synopses[index], grouping.axes)
+    axes = [(axis, stride) for axis, stride in grouping.strides.items() if axis.name in stored.column_names]
+    digits = [axis.find_positions(index, rows, indices) * stride for axis, stride in axes]
+    group_ids = sum(digits[1:], digits[0]) if digits else np.zeros(len(indices), np.int64)
     groups = grouping.find_groups(group_ids)
     if not grouping.time_axis:
         return groups

@@ -54,7 +54,7 @@ class TimeRanges(NamedTuple):
 
 
 @compile_helper
-def _count_rows_before(profile: tuple[np.ndarray, np.ndarray], time: int) -> float:
+def count_rows_before(profile: tuple[np.ndarray, np.ndarray], time: int) -> float:
     times, row_counts = profile
     index = int(np.searchsorted(times, time, "right"))
     if index == 0 or index == len(times):
@@ -78,10 +78,10 @@ def _fill_parts(edges: np.ndarray, profile: Any, low_limit: int, high_limit: int
         share = control_share = np.float64(part == INNER)
         if part != INNER and parts.buckets[part] < parts.buckets[part + 1]:
             start, end = edges[parts.buckets[part], 0], edges[parts.buckets[part], 1]
-            inside = _count_rows_before(profile, min(end, window.end)) - _count_rows_before(
+            inside = count_rows_before(profile, min(end, window.end)) - count_rows_before(
                 profile, max(start, window.start)
             )
-            share = inside / max(_count_rows_before(profile, end) - _count_rows_before(profile, start), 1e-9)
+            share = inside / max(count_rows_before(profile, end) - count_rows_before(profile, start), 1e-9)
             if share >= _MIN_CONTROL_SHARE and low_limit <= start and end <= high_limit:
                 control_share = share
                 window.scan_start, window.scan_end = min(window.scan_start, start), max(window.scan_end, end)

@@ -1,5 +1,6 @@
 """The largest groups of a count or a sum: skips groups by upper bounds, and selects the values of an identifier."""
 
+import heapq
 from dataclasses import replace
 
 import msgspec
@@ -23,6 +24,7 @@ from draftmark.model.estimation.scattered_rows import (
     share_row_budget,
 )
 from draftmark.model.estimation.sources import prepare_pass
+from draftmark.model.jit import compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.sql.aggregation import And, ColumnKey, GroupEstimates, Measure, RangeCondition, TopGroups
 from draftmark.sql.execution.precision import convert_to_floats
@@ -33,7 +35,6 @@ _CANDIDATE_FACTOR, _EXTRA_CANDIDATE_COUNT = 3, 20
 _MIN_PRUNED_FACTOR = 4  # With fewer groups per candidate, a second round costs more than pruning saves.
 _GUESS_SHARE = 0.7  # Of the guess for the last top group. The first round has the groups whose limits reach it.
 _LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals. A further 1 covers integer bounds, which round outward.
-_NO_ROWS = np.empty(0, np.int64), np.empty(0), np.empty(0)
 _MAX_SCREEN_COUNT = 2
 _SCREEN_SHARE = 0.2  # Of the last top group's total. It is the screen's bound for a group without sampled rows.
 _SCREEN_BUDGET_SHARE = 0.3
@@ -58,7 +59,7 @@ def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, n
         outlines += outline_cells(prepare_pass(base, [choice._replace(open_axes={})], conditions, name, ()))[cells]
     limits, guesses = outlines[:, MAX_SUM if name else MAX_ROWS], outlines[:, MODEL_SUM if name else MODEL_ROWS]
     pass_rate = outlines[:, MODEL_ROWS].sum() / max(outlines[:, MAX_ROWS].sum(), 1)
-    return _take_largest_cells(grouping, limits * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, guesses), pass_rate
+    return _take_largest_cells(grouping, limits * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, guesses.copy()), pass_rate
 
 
 def _is_rankable(grouping: Grouping, top: TopGroups, measure: Measure, operand: Operand) -> bool:
@@ -84,32 +85,30 @@ def _find_leaders(groups: GroupEstimates, top: TopGroups) -> tuple[np.ndarray, n
     return estimates[is_leader], lows[is_leader]
 
 
+@compile_kernel
 def _find_rank_value(values: np.ndarray, rank: int) -> float:
-    """The first groups are usually the largest, so that their value of that rank excludes most others."""
-    lower_bound = np.partition(values[: _MIN_PRUNED_FACTOR * rank], -rank)[-rank]
-    return float(np.partition(values[~(values < lower_bound)], -rank)[-rank])
+    """NaN counts as infinity. `np.partition` is slow on the many ties of groups without rows."""
+    heap = [-np.inf] * rank
+    for value in values:
+        if not value <= heap[0]:
+            heapq.heapreplace(heap, np.inf if np.isnan(value) else value)
+    return heap[0]
 
 
-def _bound_totals(
-    evaluation: Evaluation,
-    top: TopGroups,
-    indices: np.ndarray,
-    count: int,
-    addends: np.ndarray,
-    weights: np.ndarray,
-    max_weighted: float,
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return the total of the weighted `addends` of each of `count` `indices`, and upper bounds.
+@compile_kernel
+def _add_totals(indices: np.ndarray, weights: np.ndarray, values: np.ndarray, sums: np.ndarray) -> None:
+    """Add to `sums[(total, variance), index]`, unless the index is negative or the value is NaN."""
+    for row, index in enumerate(indices):
+        if index >= 0 and not np.isnan(values[row]):
+            addend = weights[row] * values[row]
+            sums[0, index] += addend
+            sums[1, index] += addend * addend * (1 - 1 / weights[row])
 
-    Those of all top groups hold together at the rate of one interval.
-    """
-    totals, variances = (
-        np.bincount(indices, addends, count),
-        np.bincount(indices, addends**2 * (1 - 1 / weights), count),
-    )
-    highs = totals.astype(np.float64)  # Without `indices`, bincount returns integers.
-    add_distances(_compute_joint_quantile(evaluation, top) ** 2, variances.astype(np.float64), max_weighted, highs)
-    return totals, highs
+
+def _bound_totals(evaluation: Evaluation, top: TopGroups, sums: np.ndarray, max_weighted: float) -> np.ndarray:
+    """Return upper bounds from the `sums` of `_add_totals`. Those of all top groups hold together at one miss rate."""
+    add_distances(_compute_joint_quantile(evaluation, top) ** 2, sums[1], max_weighted, highs := sums[0].copy())
+    return highs
 
 
 def _compute_joint_quantile(evaluation: Evaluation, top: TopGroups) -> float:
@@ -124,7 +123,7 @@ def _screen_groups(
 
     It reads the rows of all groups together, so its cost does not depend on their number.
     """
-    view, conditions, parts, max_weighted = grouping.view, grouping.conditions, [_NO_ROWS], 0.0
+    view, conditions, sums, max_weighted = grouping.view, grouping.conditions, np.zeros((2, grouping.cell_count)), 0.0
     if (measure_filter := evaluation.aggregation.measures[top.measure_index].filter) != ALL_ROWS:
         conditions = compile_conditions(view, And((evaluation.aggregation.predicate, measure_filter)))
     choices = Grouping(view, (), conditions).get_choices(conditions)
@@ -136,14 +135,10 @@ def _screen_groups(
         min_level = int(np.count_nonzero(fraction <= FRACTIONS[1:]))
         listed = list_rows(view, choice, conditions, row_budget * row_count / sum(row_counts), min_level)
         listed, values = evaluate_listed_rows(view, index, listed, conditions, name)
-        parts.append((locate_rows(grouping, index, listed.rows, listed.indices), listed.weights, values))
+        _add_totals(locate_rows(grouping, index, listed.rows, listed.indices), listed.weights, values, sums)
         max_weighted = max(max_weighted, magnitude * listed.scales.max())
-    cells, weights, values = map(np.concatenate, zip(*parts, strict=True))
-    addends = weights * np.nan_to_num(values)
-    totals, highs = _bound_totals(
-        evaluation, top, cells.clip(-1) + 1, grouping.cell_count + 1, addends, weights, max_weighted
-    )
-    return _take_largest_cells(grouping, highs[1:] * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, totals[1:])
+    highs = _bound_totals(evaluation, top, sums, max_weighted)
+    return _take_largest_cells(grouping, highs * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, sums[0])
 
 
 def _estimate_likely_leaders(
@@ -219,10 +214,11 @@ def estimate_frequent_values(evaluation: Evaluation, top: TopGroups) -> GroupEst
     weights, values, ids = (
         np.concatenate(each) for each in zip(*((p.weights, p.values, p.ids) for p in parts), strict=True)
     )
-    addends = weights * (np.nan_to_num(values) if measure.function == "sum" else ~np.isnan(values))
     ids, indices = np.unique(ids, return_inverse=True)
     max_weighted = max(part.max_weighted[0, 2 * (measure.function == "sum")] for part in parts)
-    totals, highs = _bound_totals(evaluation, top, indices, len(ids) + 1, addends, weights, max_weighted)
+    sums = np.zeros((2, len(ids) + 1))
+    _add_totals(indices, weights, values if measure.function == "sum" else 1.0 - np.isnan(values), sums)
+    totals, highs = sums[0], _bound_totals(evaluation, top, sums, max_weighted)
     others, candidates = np.split(totals[:-1].argsort(), [max(len(ids) - count, 0)])
     other_high = highs[others].max(initial=highs[-1])  # The last stands for the values without sampled rows.
     is_repeated = aggregation.miss_rate_share < 1  # It passed at the full miss rate. `selection_error` has the rest.
