@@ -59,7 +59,11 @@ def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, n
         outlines += outline_cells(prepare_pass(base, [choice._replace(open_axes={})], conditions, name, ()))[cells]
     limits, guesses = outlines[:, MAX_SUM if name else MAX_ROWS], outlines[:, MODEL_SUM if name else MODEL_ROWS]
     pass_rate = outlines[:, MODEL_ROWS].sum() / max(outlines[:, MAX_ROWS].sum(), 1)
-    return _take_largest_cells(grouping, limits * _LIMIT_MARGIN + 1), _take_largest_cells(grouping, guesses.copy()), pass_rate
+    return (
+        _take_largest_cells(grouping, limits * _LIMIT_MARGIN + 1),
+        _take_largest_cells(grouping, guesses.copy()),
+        pass_rate,
+    )
 
 
 def _is_rankable(grouping: Grouping, top: TopGroups, measure: Measure, operand: Operand) -> bool:
