@@ -21,7 +21,7 @@ false factor of 3.5.
 | After, 1M | 4.1; 15 | 394,000 | 10.7 | 7.1 | 4.0 | 2.5 | 1.2 | 50.1 / 76.2; 85.6 / 96.2; 99.3 |
 | After, 1M, without the deltas | 3.7; 14 | 354,000 | 9.7 | 5.9 | 3.7 | 2.3 | 1.1 | |
 
-"After" includes [the new allocation](budget-allocation.md), which changes the rows and the accuracy. A run of deltas still
+"After" includes the new allocation of `allocation.py`, which changes the rows and the accuracy. A run of deltas still
 costs about 0.15 ms, since each has all 18,000 lanes. A new view for every query would cost about 0.5 ms more.
 
 ## Each change's gain
@@ -35,6 +35,9 @@ These are for seed 7 at the same rows. The old and new processes shared a vCPU w
 | Unread cells are finished at once. Slices are transposed and added as vectors. Cells have the newest run's order. | Grids: 0.76; planning reads: 0.66 | 0.82 |
 | A shorter loop for whole vectors of one state; prefetching of grids | Scan: 0.78; grids: 0.63 | 0.75 |
 | Unmasked strata are listed once for each view, and dense ids are not renumbered | Selection: 0.4 | 0.70 |
+
+Later, and taking turns on seed 11: kernels for the screen of top groups, for the value of a rank and for short lists of texts
+gave 0.95 in all, 0.90 for top lanes and 0.85 for drill-downs. The table above does not include that.
 
 With 12M streamed rows, `many_to_many` then took 0.75 of its time, and `shipments_3` and `cdn_requests` 0.71. On `shipments_3`,
 misses on indexed rows were 45% of the scan, so a sparse vector now prefetches all 16 rows. That was not timed alone.
@@ -61,7 +64,9 @@ thread busy it takes about 30.
 | One scan for all measures | Not built. A query has 1.2 passes. |
 | One kernel for a whole pass | Not built. A pass's Python is about 0.2 ms, and numba would compile every callee again. |
 
-numba fails to type a function with an assignment expression in a loop, with an error that names no line.
+Compiled for AVX2, all 100 answers on `shipments_3` were the same, in about 1.5 times the time.
+
+numba failed to type three helpers with an assignment expression, with an error that names no line.
 
 ## What is left
 
