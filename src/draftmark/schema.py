@@ -13,6 +13,7 @@ from draftmark.storage_types import ARROW_TYPES, StorageType
 MAX_NAME_BYTES = 63
 RESTORING_NAME_PREFIX = "restoring_"
 HIDDEN_NAME_PREFIX = "$"  # Of the columns that a primary key adds.
+LEARNED_NAME_PREFIX = "\0"  # Of the columns that only models have. No SQL name can contain it.
 
 
 class Column(msgspec.Struct, frozen=True):
@@ -245,4 +246,5 @@ class TableSchema(msgspec.Struct, frozen=True):
 
     @property
     def raw_row_bytes(self) -> int:
-        return sum(4 if column.storage_type is StorageType.TEXT else 8 for column in self.columns)
+        columns = [column for column in self.columns if not column.name.startswith(LEARNED_NAME_PREFIX)]
+        return sum(4 if column.storage_type is StorageType.TEXT else 8 for column in columns)

@@ -32,7 +32,15 @@ def _create_request(
     schema: TableSchema, table: TableView, rows: RowRange, shard_ids: tuple[int, ...], max_bytes: int | None
 ) -> BuildModelRequest:
     job, row_count = BuildDelta(table.get_plan_file()), table.row_count + rows.row_count
-    return BuildModelRequest(table.get_model_schema(schema), rows, shard_ids, job, row_count, max_bytes=max_bytes)
+    return BuildModelRequest(
+        table.get_model_schema(schema),
+        rows,
+        shard_ids,
+        job,
+        row_count,
+        max_bytes=max_bytes,
+        learned_controls=table.list_controls(),
+    )
 
 
 class DeltaCollector:

@@ -11,6 +11,7 @@ import msgspec
 
 from draftmark.controller.view import RowRange
 from draftmark.formats import FORMAT_VERSION
+from draftmark.model.learned_controls import Control, LearnedMeasure, add_learned_columns, list_measures
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
@@ -98,6 +99,7 @@ class ShardRows(msgspec.Struct, frozen=True):
     schema: TableSchema
     after_tick: int
     through_tick: int
+    learned_measures: tuple[LearnedMeasure, ...] = ()  # The fitter computes them.
 
 
 class BuildModelRequest(msgspec.Struct, frozen=True):
@@ -116,6 +118,11 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
     avoided_node_ids: frozenset[str] = frozenset()  # They have no memory or CPU time to spare for reports.
     key_count: int = 0  # The estimated values of the group columns in `rows`, for the memory budget.
+    learned_controls: tuple[Control, ...] = ()
+
+    @property
+    def fitted_schema(self) -> TableSchema:
+        return add_learned_columns(self.schema, list_measures(self.learned_controls))
 
     @property
     def row_count(self) -> int:
@@ -132,9 +139,9 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
         return self.row_count <= _MAX_SMALL_JOB_ROW_COUNT
 
     def list_shard_rows(self) -> list[ShardRows]:
-        start, end = self.rows.start, self.rows.end
+        start, end, measures = self.rows.start, self.rows.end, list_measures(self.learned_controls)
         return [
-            ShardRows(shard_id, self.schema, start.get_tick(shard_id), end.get_tick(shard_id))
+            ShardRows(shard_id, self.schema, start.get_tick(shard_id), end.get_tick(shard_id), measures)
             for shard_id in filter(self.rows.spans_shard, self.shard_ids)
         ]
 
@@ -181,6 +188,13 @@ class GatewayReport(msgspec.Struct, frozen=True):
     format_version: int = FORMAT_VERSION  # The latest that it knows.
 
 
+class ControlDemand(msgspec.Struct, frozen=True, array_like=True):
+    table_id: str
+    control: Control
+    user_name: str = ""
+    wide_count: int = 0  # The answers that missed `max_error` or scanned rows. 0 reports the use of a learned control.
+
+
 class ControllerReport(msgspec.Struct, frozen=True):
     staged_manifest: FileReference | None
     optimize_errors: dict[str, tuple[int, str]]  # By table id: the requests through this tick failed, and why.
@@ -197,5 +211,6 @@ WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")
 # A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.
 POLL_CONTROLLER = Method("poll_controller", GatewayReport, ControllerReport)
 POLL_INTERVAL_S = 1.0
+REPORT_DEMAND = Method("report_demand", list[ControlDemand], Empty)
 # Takes a format version. Returns the ids of the gateways that report an earlier one within the next few seconds.
 LIST_EARLIER_GATEWAYS = Method("list_earlier_gateways", int, list[str])

@@ -19,6 +19,7 @@ from draftmark.controller.model_messages import (
     LIST_EARLIER_GATEWAYS,
     POLL_CONTROLLER,
     POLL_INTERVAL_S,
+    REPORT_DEMAND,
     ControllerReport,
     GatewayReport,
 )
@@ -101,6 +102,7 @@ class Publisher:
         """Publish views until cancelled."""
         self._context.rpc_server.register(POLL_CONTROLLER, self._answer_gateway)
         self._context.rpc_server.register(LIST_EARLIER_GATEWAYS, self._list_earlier_gateways)
+        self._context.rpc_server.register(REPORT_DEMAND, self._updater.record_demands)
         self._context.rpc_server.register(OFFER_MANIFEST, self._accept_manifest)
         clock_sampling = asyncio.create_task(self._clock.run_samples())
         try:
@@ -123,6 +125,7 @@ class Publisher:
         finally:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
             self._context.rpc_server.unregister(OFFER_MANIFEST)
+            self._context.rpc_server.unregister(REPORT_DEMAND)
             self._context.rpc_server.unregister(LIST_EARLIER_GATEWAYS)
             self._shard_client.close()
             await cancel_tasks([clock_sampling])

@@ -1,8 +1,8 @@
 """Advances each table's view by a tick, and follows changes of its definition without interrupting its answers.
 
-New group columns, a coarsening, a deletion and a shorter retention each make models obsolete. The view then gets a
-*successor*: a copy under the new definition, in which those models have no file. Both receive every delta and are
-trained separately. Gateways answer from the view until its successor is complete, and replaces it at one tick.
+New group columns or learned controls, a coarsening, a deletion and a shorter retention each make models obsolete. The
+view then gets a *successor*: a copy under the new definition, in which those models have no file. Both receive every
+delta and are trained separately. Gateways answer from the view until its successor is complete, and replaces it.
 A successor that would keep expired rows in the view after a shard's outage is discarded, and starts again.
 """
 
@@ -23,16 +23,19 @@ from draftmark.controller.key_limit import (
     estimate_key_counts,
     plan_budget_coarsenings,
 )
+from draftmark.controller.learning import ControlLearner
 from draftmark.controller.missing_models import MissingModelInspector
 from draftmark.controller.model_budget import compute_table_limits
+from draftmark.controller.model_messages import ControlDemand
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
 from draftmark.controller.training import Trainer
-from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
+from draftmark.controller.training_policy import MAX_EXACT_ROW_COUNT, WINDOWS_PER_RETENTION
 from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.replaced_rows import is_replaced_table
 from draftmark.replication.client import ShardClient
+from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import SuspectNodes
 from draftmark.tasks import cancel_tasks
@@ -126,6 +129,7 @@ class TableUpdater:
         )
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
         self._folds = FoldPlanner(context, shard_client, expedite_tick)
+        self._learner = ControlLearner()
         self._cut = Cut(0)  # Of the last update.
         self._inspector = MissingModelInspector(context, expedite_tick)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
@@ -144,7 +148,15 @@ class TableUpdater:
         """The request waits until the table has no successor, and its models no replaced rows."""
         if not self._folds.request_fold(table_id, tick, self._cut.min_tick):
             return None
+        self._learner.request_optimize(table_id, tick)
         return self._served.trainer.request_optimize(table_id, tick)
+
+    async def record_demands(self, demands: list[ControlDemand]) -> Empty:
+        table_ids = {schema.table_id for schema in self._context.topology.tables.values() if not schema.primary_key}
+        for demand in demands:
+            if demand.table_id in table_ids:
+                self._learner.record_demand(demand)
+        return Empty()
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
         settings, self._budget_coarsenings = self._context.topology.settings, {}
@@ -168,6 +180,7 @@ class TableUpdater:
     def forget_table(self, table_id: str) -> None:
         self.cancel_jobs(table_id)
         self._folds.forget_table(table_id)
+        self._learner.forget_table(table_id)
 
     def invalidate_models(
         self, schema: TableSchema, table: TableView, is_invalid: Callable[[ModelRecord], bool]
@@ -215,6 +228,9 @@ class TableUpdater:
         expired = self._served.drop_expired_rows(schema, table, cut, cut.tick)
         # Only a successor can drop these rows, and it must not wait for the retraining of all others.
         has_overdue_rows = not cut.lagging_ticks and self._served.find_overdue_tick(schema, expired, cut) > 0
+        # No removal of rows waits for a retraining that only learns.
+        is_removing = has_overdue_rows or schema.deletion_count > table.deletions.count
+        is_removing |= has_shorter_retention(schema, table)
         # A returning shard counts its rows once for both versions, so their retained ticks must not pass it.
         successor = table.successor and self._successors.advance_view(
             schema, table.successor, successor_job, cut, cut.min_tick
@@ -224,6 +240,7 @@ class TableUpdater:
             successor.retained_tick > max(table.retained_tick, expiry_tick)
             or (cut.lagging_ticks and successor.retained_tick < expired.retained_tick)
             or (has_overdue_rows and _get_grouping(successor) != _get_grouping(table))
+            or (is_removing and successor.list_controls() != table.list_controls())
         ):
             self._cancel_successor_jobs(schema.table_id)
             successor = None
@@ -233,6 +250,9 @@ class TableUpdater:
         newest = successor or table
         revised = self._apply_row_change(schema, newest, cut)
         revised = revised if has_overdue_rows else self._revise_group_columns(schema, revised)
+        if revised is table and not (is_removing or cut.lagging_ticks or schema.table_id in self._row_changes):
+            table, revised = self._revise_controls(schema, table, cut)
+            newest = table
         if revised is not newest:
             self._cancel_successor_jobs(schema.table_id)
             successor = self._create_successor(table, revised)
@@ -272,10 +292,23 @@ class TableUpdater:
         logger.warning("retraining table %s: %s, coarsening %s", schema.name, options, coarsening)
         return replace(table.remove_plans(), coarsening=coarsening, **options)
 
+    def _revise_controls(self, schema: TableSchema, table: TableView, cut: Cut) -> tuple[TableView, TableView]:
+        """Return the view to serve, and either the same object or its revision with other controls."""
+        if table.row_count <= MAX_EXACT_ROW_COUNT or table.rebuilding_row_count:
+            return table, table
+        topology = self._context.topology
+        core_count = topology.settings.learning_cores_per_node * len(topology.nodes)
+        revised = replace(table, learned_controls=self._learner.choose_records(schema, table, cut.tick, core_count))
+        if revised.list_controls() == table.list_controls():
+            return revised, revised
+        logger.info("retraining table %s for %d learned controls", schema.name, len(revised.learned_controls))
+        return table, revised.remove_plans()
+
     def _create_successor(self, table: TableView, revised: TableView) -> TableView | None:
         """Return None if `revised` has the definition of `table` again."""
         fields = ("group_columns", "generated_columns", "coarsening", "deletions", "retention_us", "retained_tick")
-        if all(getattr(table, name) == getattr(revised, name) for name in fields):
+        is_equal = all(getattr(table, name) == getattr(revised, name) for name in fields)
+        if is_equal and table.list_controls() == revised.list_controls():
             return None
         return replace(revised, upcoming_models=(), jobs=(), is_behind=False, training_error=None)
 
@@ -293,6 +326,7 @@ class TableUpdater:
 
     def _promote_successor(self, schema: TableSchema, table: TableView, successor: TableView, cut: Cut) -> TableView:
         has_changed = (successor.models, successor.retention_us) != (table.models, table.retention_us)
+        has_changed |= successor.list_controls() != table.list_controls()
         if has_changed or successor.get_model_schema(schema) != table.get_model_schema(schema):
             self._served.cancel_jobs(schema.table_id)
         self._successors.cancel_jobs(schema.table_id)

@@ -283,6 +283,7 @@ class Trainer:
                 job_id=job_id if is_long else "",
                 avoided_node_ids=tick_node_ids.union(merger_ids if is_long else ()),
                 key_count=int(sum(estimate_key_counts(model.key_sketch for model in job.inputs or table.models))),
+                learned_controls=table.list_controls(),
             )
             task = asyncio.create_task(self._run_job(job, request, node_id))
             self._tables[policy.schema.table_id].jobs.append(_RunningJob(job, node_id, request, task))

@@ -14,6 +14,7 @@ import msgspec
 from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.formats import LATEST_FORMATS, get_active_formats
+from draftmark.model.learned_controls import Control
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import Buffer, FileReference
 
@@ -160,6 +161,13 @@ class Expiry(msgspec.Struct, frozen=True, array_like=True):
         return tick - self.effective_tick < GRACE_PERIOD_S * 1e6
 
 
+class ControlRecord(msgspec.Struct, frozen=True, array_like=True):
+    control: Control
+    # Only these users' queries read a measure, or its narrow intervals would confirm a guess of its literals.
+    user_names: frozenset[str]
+    used_tick: int
+
+
 class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelRecord, ...] = ()  # In tick order. Each row after `retained_tick` is in exactly one.
     upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
@@ -179,6 +187,10 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     jobs: tuple[JobRecord, ...] = ()  # Their results are valid only for this view's definition and rows.
     successor: "TableView | None" = None  # Replaces this view once its models are built. See `table_updater`.
     generated_columns: tuple[str, ...] = ()  # Those that all `models` have. It counts as one of the options above.
+    learned_controls: tuple[ControlRecord, ...] = ()  # Likewise.
+
+    def list_controls(self) -> tuple[Control, ...]:
+        return tuple([each.control for each in self.learned_controls])
 
     @property
     def rebuilding_row_count(self) -> int:

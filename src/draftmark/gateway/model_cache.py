@@ -159,7 +159,7 @@ class ModelCache:
     def _list_files(
         self, manifest: Manifest, view: TableView, records: Sequence[ModelRecord], budget_bytes: float
     ) -> TableFiles:
-        options = view.group_columns, view.generated_columns, view.coarsening
+        options = view.group_columns, view.generated_columns, view.coarsening, view.list_controls()
         version = view.deletions, options, sorted(manifest.shard_generations.items())
         return TableFiles(
             [record for record in records if record.file and record.rows.row_count],

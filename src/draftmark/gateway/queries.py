@@ -19,6 +19,7 @@ from draftmark.gateway.admission import BacklogEntry, LoopSlicer
 from draftmark.gateway.answer_checks import check_answer
 from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult
 from draftmark.gateway.coverage import classify_query
+from draftmark.gateway.explanation import explain_estimates
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.result_cache import ResultCache
 from draftmark.gateway.scanner import RowScope, ScanJob
@@ -30,7 +31,6 @@ from draftmark.model.fitting.settings import FittingSettings
 from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.execution.group_ids import request_group_ids
-from draftmark.sql.execution.model_aggregations import replace_derived_measures
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.visible_errors import describe_visible_error
 from draftmark.sql.planning.plan import SelectPlan
@@ -114,8 +114,7 @@ class QueryRunner:
             widening = self._engines.auditor.get_widening(schema, aggregation)
             lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
             confidence = query.plan.adjust_confidence(request.confidence)
-            model_set = view.get_model_set(schema, aggregation.predicate)
-            explain = partial(model_set.explain_aggregation, replace_derived_measures(aggregation), confidence)
+            explain = partial(explain_estimates, view, schema, aggregation, confidence, request.max_error)
             lines += await run_array_work(explain, 0)
             if request.mode == "auto":
                 lines.append(f"Refine from rows the groups that miss max_error {request.max_error:g}, if time allows")
@@ -149,6 +148,7 @@ class QueryRunner:
             view.status,
             model_set and weakref.ref(model_set),  # An idle gateway must not keep replaced models mapped.
             query.other_schemas,
+            view.list_learned_measures(schema),
         )
         if result := self._result_cache.get_result(view.tick, cache_key):
             self._metrics.cache_hits.inc()
@@ -182,6 +182,7 @@ class QueryRunner:
                 result = await _answer_aggregates(query, source)
             if result.visible_error and (view.status == "complete" or request.allow_partial):
                 result = await _refine_visible_errors(query, source, result)
+            self._view_cache.workload.record_answer(source.aggregations, not result.max_error_met or job.row_count > 0)
         else:
             query.backlog_entry.release()
             result = await _execute_plan(query, ExactSource(self._engines, scope, job, {}), view.status)

@@ -6,12 +6,14 @@ from typing import Literal, NamedTuple
 
 from draftmark.controller.folding import get_obsolete_tick
 from draftmark.controller.health import TrainingState, assess_training
-from draftmark.controller.view import AppliedDeletions, Expiry, Manifest, ModelKind, TableView
+from draftmark.controller.view import AppliedDeletions, ControlRecord, Expiry, Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.keyed_estimates import KeyedModelSet, create_copy_conditions
 from draftmark.gateway.runs.run_files import Run
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.table_view import Dictionary
+from draftmark.model.learned_controls import LearnedMeasure, copy_learned_columns, list_measures
+from draftmark.query_budget import get_user_name
 from draftmark.replaced_rows import derive_replaced_schema, get_replaced_table_id
 from draftmark.scan.predicates import list_column_conjuncts
 from draftmark.schema import TableSchema
@@ -30,6 +32,8 @@ class TableStatistics(NamedTuple):
     rebuilding_row_count: int
     retraining_row_count: int
     unmodeled_group_columns: tuple[str, ...]
+    learned_measure_count: int
+    learned_set_count: int
     training_state: TrainingState
     training_problem: str | None
 
@@ -41,7 +45,8 @@ class _Contents(NamedTuple):
     model_set: ModelSet | None = None
 
     def bind_schema(self, schema: TableSchema) -> "_Contents":
-        model_set = ModelSet(schema, [run.stored for run in self.runs], self.dictionaries)
+        fitted = copy_learned_columns(schema, self.runs[0].stored.schema) if self.runs else schema
+        model_set = ModelSet(fitted, [run.stored for run in self.runs], self.dictionaries)
         return self._replace(schema=schema, model_set=model_set)
 
 
@@ -190,6 +195,23 @@ class ServedView:
             self._loaded.model_schemas[schema.table_id] = schemas
         return schemas[1]
 
+    def get_learned_controls(self, schema: TableSchema) -> tuple[ControlRecord, ...]:
+        return self._get_table_view(schema).learned_controls
+
+    def list_learned_measures(self, schema: TableSchema) -> tuple[LearnedMeasure, ...]:
+        """Return those that the queries of the current user may read."""
+        if not (records := self._get_table_view(schema).learned_controls):
+            return ()
+        return list_measures([each.control for each in records if get_user_name() in each.user_names])
+
+    def is_settled(self, schema: TableSchema) -> bool:
+        return all(record.kind is ModelKind.SETTLED for record in self._get_table_view(schema).models)
+
+    def is_limited_by_budget(self, schema: TableSchema) -> bool:
+        view, table = self._get_table_view(schema), self._loaded.get_table(schema.table_id)
+        is_reduced = table is not None and any(run.info.is_reduced for run in table.runs)
+        return is_reduced or any(record.max_row_bytes for record in view.models)
+
     def get_deletions(self, schema: TableSchema) -> AppliedDeletions:
         return self._get_table_view(schema).deletions
 
@@ -215,6 +237,7 @@ class ServedView:
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
         model_bytes = sum(record.size_bytes for record in records)
         omitted_names = view.coarsening.omitted_columns if view.coarsening else ()
+        measure_count = len(list_measures(view.list_controls()))
         return TableStatistics(
             row_count=max(self.count_rows(schema) - self._get_replaced_view(schema.table_id).row_count, 0),
             model_bytes=model_bytes,
@@ -224,6 +247,8 @@ class ServedView:
             rebuilding_row_count=view.rebuilding_row_count,
             retraining_row_count=view.successor.rebuilding_row_count if view.successor else 0,
             unmodeled_group_columns=tuple(each.public_name for each in schema.columns if each.name in omitted_names),
+            learned_measure_count=measure_count,
+            learned_set_count=len(view.learned_controls) - measure_count,
             training_state=training_state,
             training_problem=training_problem,
         )

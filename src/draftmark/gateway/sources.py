@@ -16,6 +16,7 @@ from draftmark.gateway.auditor import Auditor, ServedAnswer
 from draftmark.gateway.effort import FULL_EFFORT, is_cpu_scarce
 from draftmark.gateway.estimates import is_pruning_valid
 from draftmark.gateway.model_executor import ModelExecutor
+from draftmark.gateway.query_shapes import substitute_measures
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
@@ -24,6 +25,7 @@ from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.query_budget import CpuLimitError, get_deadline
 from draftmark.scan.preview import Preview
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate, RowOrder
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.projection import GroupSelector
@@ -92,9 +94,11 @@ class ModelSource(_RefiningSource):
     is_effort_reduced: bool = False  # For any aggregation so far.
     is_fully_refined: bool = True  # Each aggregation so far is known to meet `target` by itself.
     is_scan_preferred: bool = False  # As in GroupEstimates, for any aggregation so far.
+    aggregations: list[tuple[TableSchema, Aggregation]] = dataclasses.field(default_factory=list)  # Copies share it.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         engines, schema = self.engines, self.scope.schema
+        self.aggregations.append((schema, aggregation))
         query = ModelQuery(aggregation, self.view.get_model_set(schema, aggregation.predicate), self.scope)
         widening = engines.auditor.get_widening(schema, aggregation)
         effort = self._choose_effort(select_groups)
@@ -137,12 +141,12 @@ class ModelSource(_RefiningSource):
 
     async def _estimate_or_scan(self, query: ModelQuery, widening: float, effort: Effort) -> GroupEstimates:
         """With refinement, a scan replaces the models once they prove slower than it."""
-        refiner, replacement = self.engines.refiner, None
+        refiner, replacement, schema = self.engines.refiner, None, query.scope.schema
         estimate_groups = partial(
             self.engines.model_executor.estimate_groups,
-            query.scope.schema.table_id,
+            schema.table_id,
             query.model_set,
-            query.aggregation,
+            substitute_measures(schema, query.aggregation, query.model_set, self.view.list_learned_measures(schema)),
             self.confidence,
             widening,
             effort,

@@ -24,6 +24,7 @@ from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.gateway.shared_read import SharedRead
 from draftmark.gateway.silence_monitor import SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
+from draftmark.gateway.workload import WorkloadReporter
 from draftmark.replaced_rows import get_replaced_table_id
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
@@ -69,6 +70,7 @@ class ViewCache:
         self._freshness = FreshnessTracker()
         self.issued_tick = 0  # As of the last read.
         self._link = ControllerLink(context, self._create_report, self._handle_response)
+        self.workload = WorkloadReporter(context, lambda: self.latest_rows)
         self._published: tuple[ViewRecord, int] | None = None  # The newest record seen, and its revision.
         self._staged: FileReference | None = None
         self._attempted_digest = ""  # Prefetching a staged manifest is attempted once.
@@ -90,6 +92,7 @@ class ViewCache:
             await self._view_changed.wait()
         silence_monitor = SilenceMonitor(self._context, self._get_outdated_tick)
         self._start_loops(self._link.run, self._delete_unused_files, self._compact_models, silence_monitor.run)
+        self._start_loops(self.workload.run_reports)
         with contextlib.suppress(DraftmarkError):
             tick = await self.read_acknowledged_tick()
             with self._register_demand(_Demand(tick)):

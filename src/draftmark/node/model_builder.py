@@ -35,6 +35,7 @@ from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduc
 from draftmark.model.fitting.merging import attach_sample, merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.reports import ReportFormat, add_reports
+from draftmark.model.learned_controls import LearnedSet
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.node.delta_fetcher import DeltaFetcher
 from draftmark.node.file_assembly import assemble_on_holders
@@ -139,9 +140,9 @@ class ModelBuilder:
         job = request.job
         if isinstance(job, BuildPlan):
             return await self._store_result(await self._build_plan(request, job))
-        shared = await self._plans.load_plan(request.schema, _get_result_plan(job))
+        shared = await self._plans.load_plan(request.fitted_schema, _get_result_plan(job))
         sizes = request.row_count, request.table_row_count, request.max_bytes
-        limits = choose_file_limits(request.schema, shared, *sizes, SETTINGS)
+        limits = choose_file_limits(request.fitted_schema, shared, *sizes, SETTINGS)
         if isinstance(job, AddFiles):
             return await self._assemble_file(request, job.inputs, b"", limits)
         if isinstance(job, BuildWindow) and job.deltas and all(each.plan for each in job.deltas):
@@ -235,7 +236,7 @@ class ModelBuilder:
 
         async def add_samples() -> Synopsis:
             deltas = await self._download_files(request, job.deltas)
-            return await self._compute(request, files.add_samples, request.schema, deltas, shared, limits.level)
+            return await self._compute(request, files.add_samples, request.fitted_schema, deltas, shared, limits.level)
 
         if self._has_many_hosts():
             content = await self._compute(
@@ -265,7 +266,7 @@ class ModelBuilder:
     async def _assemble_content(self, task: AssembleRequest) -> Built:
         request, job, limits = task.request, task.request.job, task.limits
         assert isinstance(job, AddFiles | BuildWindow)
-        shared = await self._plans.load_plan(request.schema, plan_file := _get_result_plan(job))
+        shared = await self._plans.load_plan(request.fitted_schema, plan_file := _get_result_plan(job))
         if isinstance(job, BuildWindow):
             inputs = await self._download_files(request, job.deltas)
         else:
@@ -282,7 +283,7 @@ class ModelBuilder:
     async def _download_files(self, request: BuildModelRequest, inputs: Sequence[ModelFile]) -> list[EncodedFile]:
         async def download_file(each: ModelFile) -> EncodedFile:
             content = await FileDownload(self._context, each.file).fetch_content()
-            return EncodedFile(content, await self._plans.load_plan(request.schema, each.plan))
+            return EncodedFile(content, await self._plans.load_plan(request.fitted_schema, each.plan))
 
         return await gather_bounded(map(download_file, inputs), _MAX_PARALLEL_FILE_COUNT)
 
@@ -324,7 +325,7 @@ class ModelBuilder:
         return tombstones
 
     async def _build_plan(self, request: BuildModelRequest, job: BuildPlan) -> Built:
-        schema, collector, lock = request.schema, self._create_collector(request), asyncio.Lock()
+        schema, collector, lock = request.fitted_schema, self._create_collector(request), asyncio.Lock()
         previous = (await self._plans.load_plan(schema, job.previous_plan)).plan if job.previous_plan else None
         pilot = await self._compute(request, pilots.Pilot, schema, SETTINGS)
 
@@ -338,7 +339,10 @@ class ModelBuilder:
         window_count = max(job.window_count, 1) if job.is_settled else 0
         reporter_count = len(collector.plan_groups(request.row_count // (window_count or SETTINGS.window_divisor)))
         host_count = self._context.topology.count_hosts()
-        scope = pilots.PlanScope(request.table_row_count, host_count, max(reporter_count, 1), window_count)
+        learned_sets = tuple(each.columns for each in request.learned_controls if isinstance(each, LearnedSet))
+        scope = pilots.PlanScope(
+            request.table_row_count, host_count, max(reporter_count, 1), window_count, learned_sets
+        )
         settings = scale_settings(schema, request.table_row_count, request.max_bytes, SETTINGS)
         content, *row_counts = await self._compute(request, pilots.create_plan_file, pilot, scope, previous, settings)
         timer.log_stages("file", rows=request.row_count)

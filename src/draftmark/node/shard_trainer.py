@@ -22,6 +22,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.fitting.pilots import draw_pilot_report
 from draftmark.model.fitting.reports import fit_report
+from draftmark.model.learned_controls import add_learned_columns, add_learned_values
 from draftmark.node.plan_cache import SETTINGS, PlanCache
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.report_messages import (
@@ -118,7 +119,7 @@ class ShardTrainer:
         assert task is not None
         self._delta_task_ids[task] = request.task_id
         try:
-            build = await self._create_fitter(request.shard_rows[0].schema, request.task)
+            build = await self._create_fitter(request.shard_rows[0], request.task)
             chunks = [await self._open_rows(rows, None) for rows in request.shard_rows]
             with closing(RowPipe(itertools.chain(*chunks), has_writer=False)) as pipe:
                 executor = self._delta_executors[request.is_large]
@@ -135,7 +136,7 @@ class ShardTrainer:
     async def build_report(self, request: ReportRequest) -> Empty:
         node_id, task = request.sources[0].node_id, request.task
         deletion_count = task.deletion_count if isinstance(task, FitTask) else None
-        build = await self._create_fitter(request.sources[0].rows.schema, task)
+        build = await self._create_fitter(request.sources[0].rows, task)
         local_rows = [source.rows for source in request.sources if source.node_id == node_id]
         local_chunks = [await self._open_rows(rows, deletion_count) for rows in local_rows]
         other_sources = [source for source in request.sources if source.node_id != node_id]
@@ -180,13 +181,16 @@ class ShardTrainer:
         async with queue, hold_slot(Path(f"{self._slot_prefix}-{name}"), slot_count, _SLOT_TIMEOUT_S):
             yield
 
-    async def _create_fitter(self, schema: TableSchema, task: ReportTask) -> RowFitter:
+    async def _create_fitter(self, rows: ShardRows, task: ReportTask) -> RowFitter:
         """Each attempt has a seed of its own, so no two samples or dithers that are ever added share their draws."""
-        seed = secrets.randbits(64)
-        if not isinstance(task, FitTask):
-            return functools.partial(draw_pilot_report, schema, task.row_count, seed=seed, settings=SETTINGS)
-        shared = await self._plans.load_plan(schema, task.plan)
-        return functools.partial(fit_report, schema, shared, task.report_format, seed=seed, settings=SETTINGS)
+        seed, measures = secrets.randbits(64), rows.learned_measures
+        schema = add_learned_columns(rows.schema, measures)
+        if isinstance(task, FitTask):
+            shared = await self._plans.load_plan(schema, task.plan)
+            fit = functools.partial(fit_report, schema, shared, task.report_format, seed=seed, settings=SETTINGS)
+        else:
+            fit = functools.partial(draw_pilot_report, schema, task.row_count, seed=seed, settings=SETTINGS)
+        return (lambda chunks: fit(add_learned_values(measures, chunks))) if measures else fit
 
     async def _read_source(self, source: RowSource, deletion_count: int | None, pipe: RowPipe) -> None:
         address = get_node_address(self._context, source.node_id)

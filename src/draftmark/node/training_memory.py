@@ -31,7 +31,7 @@ def is_rebuild(request: BuildModelRequest) -> bool:
 
 def estimate_task_bytes(request: BuildModelRequest, reporter_count: int = 1) -> int:
     """Return the expected peak memory of the merger, or of each of `reporter_count` reports."""
-    schema, key_count, row_count = request.schema, request.key_count, request.row_count // reporter_count
+    schema, key_count, row_count = request.fitted_schema, request.key_count, request.row_count // reporter_count
     if is_rebuild(request) and not key_count:
         key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         key_count = min(row_count * len(schema.group_columns), key_limit)

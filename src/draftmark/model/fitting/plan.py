@@ -50,6 +50,7 @@ class SetPlan(msgspec.Struct, frozen=True, eq=False, dict=True):
     columns: tuple[str, ...]
     tiers: tuple[TierPlan, ...]
     default: Resolution  # Of the strata that are in no tier.
+    learned_width: int = 0  # Of a learned set: no tier has wider totals.
 
     def list_codes(self) -> np.ndarray:
         """Return the codes of the strata of all tiers."""

@@ -24,12 +24,13 @@ from draftmark.model.fitting.sketch_planning import plan_sketches
 from draftmark.model.fitting.structures import fits_as_well, learn_structure
 from draftmark.model.fitting.time_buckets import MAX_WIDTH, create_time_axis, find_core_ranges
 from draftmark.model.synopsis.parts import ROWS, Moment, Synopsis
-from draftmark.schema import TableSchema
+from draftmark.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.table_sizes import compact_dictionary
 
 _MAX_PILOT_VALUE_COUNT = 10_000_000
 _MAX_KNOWN_VALUE_COUNT = 1 << 17  # Of one dictionary. Further values are new strata in every synopsis.
 _MAX_PAIR_SET_COUNT = 6
+_MAX_LEARNED_DELTA_STRATUM_COUNT = 512  # The deltas of a larger learned set have no time buckets.
 _PILOT_SALT = 0x70696C6F74 << 24
 
 
@@ -77,7 +78,11 @@ def create_counting_plan(
         if 2 * _count_single_pairs(*(codes[name] for name in pair)) <= max(len(pilot), settings.max_pair_count // 5)
     ]
     sets = [SetPlan(columns, (), Resolution()) for columns in [(), *((name,) for name in roles.stratified), *pairs]]
-    size_function = learn_size_function(read_measures(arrays, roles.measures, len(pilot)), settings.size_weight)
+    # Learned measures come first. They do not affect the draw, so no user's literals change the sample of others.
+    stored_names = tuple(name for name in roles.measures if not name.startswith(LEARNED_NAME_PREFIX))
+    size_function = learn_size_function(read_measures(arrays, stored_names, len(pilot)), settings.size_weight)
+    factors = np.append(np.zeros(len(roles.measures) - len(stored_names)), size_function.factors)
+    size_function = replace(size_function, factors=factors)
     time_axis = create_time_axis(np.zeros((0, 2), np.int64), MAX_WIDTH, 0)
     limits = 2 * settings.max_category_value_count, 2 * settings.max_pair_count
     return Plan(structure, dictionaries, moments, size_function, time_axis, tuple(sets), roles.omitted, *limits)
@@ -133,7 +138,7 @@ def _translate_strata(
 
 
 def create_delta_plan(plan: Plan, host_count: int, settings: FittingSettings) -> Plan:
-    """Return the plan of the deltas that precede the windows of `plan`. Only the table's totals have time buckets."""
+    """Return the plan of the deltas that precede the windows of `plan`. Few of their totals have time buckets."""
     is_full = host_count <= settings.max_full_host_count
     table = Resolution(plan.time_axis.width if is_full else MAX_WIDTH, has_sums=True, has_extremes=True)
     sets = []
@@ -141,6 +146,9 @@ def create_delta_plan(plan: Plan, host_count: int, settings: FittingSettings) ->
         has_sums = is_full and len(set_plan.columns) == 1
         resolution = Resolution(has_sums=has_sums, has_extremes=has_sums) if set_plan.columns else table
         if is_full or len(set_plan.columns) < 2:
-            sets.append(SetPlan(set_plan.columns, (TierPlan(set_plan.list_codes(), resolution),), resolution))
+            tier = TierPlan(set_plan.list_codes(), resolution)
+            if is_full and set_plan.learned_width and tier.codes.shape[1] <= _MAX_LEARNED_DELTA_STRATUM_COUNT:
+                tier = replace(tier, resolution=replace(resolution, totals_width=set_plan.learned_width, has_sums=True))
+            sets.append(SetPlan(set_plan.columns, (tier,), resolution))
     sketches = tuple(each for each in plan.sketches if is_full and not each.key_column)
     return replace(plan, structure=NO_STRUCTURE, stratum_sets=tuple(sets), sketches=sketches)

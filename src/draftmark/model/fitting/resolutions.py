@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from draftmark.model.fitting.bins import LEVEL_BIN_COUNTS
 from draftmark.model.fitting.plan import Resolution, SetPlan, TierPlan
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.model.fitting.time_buckets import MAX_WIDTH, choose_width
+from draftmark.model.fitting.time_buckets import HOUR, MAX_WIDTH, WIDTHS, choose_width
 from draftmark.model.synopsis.parts import NO_BINS, StratumSet
 from draftmark.model.synopsis.structure import Structure
 
@@ -16,6 +16,8 @@ _STEP_COUNT = 32
 _FIRST_STEP_SCALE = 2.0**-8
 _MIN_PAIR_SUMS_SCALE = 0.25
 _MIN_EXTREMES_SCALE = 8
+_MAX_LEARNED_SHARE = 1 / 3  # Of the budget, for the totals of learned sets.
+_LEARNED_BUCKET_COUNT = 64  # A learned set needs days, and more buckets only if the table has fewer days than this.
 
 
 class StratumCounts(NamedTuple):
@@ -33,6 +35,7 @@ class Budget(NamedTuple):
     has_all_extremes: bool = True
     min_known_row_count: float = 0  # A plan does not list smaller pairs.
     window_row_count: int = 0  # 0 for a settled table.
+    learned_sets: tuple[tuple[str, ...], ...] = ()  # The sorted columns of each.
 
 
 def count_strata(stratum_set: StratumSet) -> StratumCounts:
@@ -52,9 +55,27 @@ class ResolutionLadder:
             for step in range(_STEP_COUNT - 2, -1, -1):
                 steps[step] = steps[step].intersect(steps[step + 1])
             self._steps[is_pair] = steps
+        self._learned_widths: dict[tuple[str, ...], int] = {}
 
     def get_steps(self, columns: tuple[str, ...]) -> list[Resolution]:
-        return self._steps[len(columns) == 2]
+        steps, width = self._steps[len(columns) == 2], self._learned_widths.get(columns)
+        if width is None:
+            return steps
+        return [replace(each, totals_width=min(each.totals_width, width), has_sums=True) for each in steps]
+
+    def _choose_learned_widths(self, sets: list[StratumCounts]) -> float:
+        """Give all strata of each learned set sums, in the finest buckets that fit. Return their value count."""
+        budget, used_count = self._budget, 0.0
+        learned = [each for each in sets if tuple(sorted(each.columns)) in budget.learned_sets]
+        min_width = min(choose_width(budget.duration, _LEARNED_BUCKET_COUNT), 24 * HOUR)
+        for index, counts in enumerate(sorted(learned, key=lambda each: len(each.row_counts))):
+            max_count = (_MAX_LEARNED_SHARE * budget.value_count - used_count) / (len(learned) - index)
+            for width in WIDTHS[min_width <= WIDTHS].tolist():
+                value_count = len(counts.row_counts) * self._count_values(Resolution(width, has_sums=True))
+                if value_count <= max_count:
+                    self._learned_widths[counts.columns], used_count = width, used_count + value_count
+                    break
+        return used_count
 
     def _create_resolution(self, scale: float, is_pair: bool) -> Resolution:
         """`scale` is about the number of entries of one binned column in one window."""
@@ -82,7 +103,7 @@ class ResolutionLadder:
 
     def choose_steps(self, sets: list[StratumCounts], group_columns: tuple[str, ...]) -> list[np.ndarray]:
         """Return the step of each stratum. The first step is exempt from the budget."""
-        settings = self._settings
+        settings, max_value_count = self._settings, self._budget.value_count - self._choose_learned_widths(sets)
         weights: dict[tuple[str, ...], float] = {(name,): settings.group_weight for name in group_columns}
         weights[()] = settings.table_weight
         log_scales, costs = [], []
@@ -99,7 +120,7 @@ class ResolutionLadder:
         while high - low > 0.01:
             middle = (low + high) / 2
             value_count = sum(cost[steps].sum() for cost, steps in zip(costs, list_steps(middle), strict=True))
-            low, high = (low, middle) if value_count > self._budget.value_count else (middle, high)
+            low, high = (low, middle) if value_count > max_value_count else (middle, high)
         return list_steps(low)
 
     def create_set_plan(self, counts: StratumCounts, steps: np.ndarray) -> SetPlan:
@@ -109,6 +130,7 @@ class ResolutionLadder:
         steps = np.array([resolutions.index(resolution) for resolution in resolutions])[steps[order]]
         tiers = [TierPlan(counts.codes[:, order[steps == step]], resolutions[step]) for step in np.unique(steps)[::-1]]
         if counts.columns:
-            return SetPlan(counts.columns, tuple(tiers), resolutions[0])
+            default = self._steps[len(counts.columns) == 2][0]
+            return SetPlan(counts.columns, tuple(tiers), default, self._learned_widths.get(counts.columns, 0))
         table = replace(resolutions[steps.max(initial=0)], has_extremes=True)
         return SetPlan((), (TierPlan(np.zeros((0, 1), np.int32), table),), table)

@@ -1,0 +1,1 @@
+"""An analyst's repeated queries under ingest, before and after the models learn from them."""
