@@ -1,0 +1,90 @@
+"""A table learns in the background, while its models keep answering and rows are inserted and deleted."""
+
+from draftmark.controller import learning
+from draftmark.controller.model_messages import REPORT_DEMAND, ControlDemand
+from draftmark.controller.training_policy import JobKind, TrainingPolicy
+from draftmark.gateway.query_shapes import substitute_measures
+from draftmark.model.learned_controls import LearnedMeasure, LearnedSet
+from draftmark.sql.aggregation import Aggregation, And, Measure, RangeCondition
+from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_state, wait_until
+from tests.views.test_successors import count_exactly, open_sql_runner, suspend_rebuilds
+
+CONDITION = RangeCondition("cost", ((1.2345, None),))
+MEASURE = LearnedMeasure(And((CONDITION,)))
+
+
+async def create_settled_table(cluster):
+    schema = await cluster.create_table()
+    await cluster.insert_rows(schema, 100_000)
+    await cluster.views.optimize_table(schema, TIMEOUT_S)
+    return schema
+
+
+async def report_demands(cluster, schema):
+    demands = [ControlDemand(schema.table_id, each, "", 100) for each in (MEASURE, LearnedSet(("lane",)))]
+    context = cluster.context
+    await context.rpc_client.call(context.topology.controller.address, REPORT_DEMAND, demands, TIMEOUT_S)
+    await wait_for_state(cluster, schema, "retraining")
+
+
+def estimate_count(view, schema):
+    """Return whether the estimate reads the learned measure, and its bounds."""
+    original, model_set = Aggregation(And(), (), (Measure("count", filter=CONDITION),)), view.get_model_set(schema)
+    aggregation = substitute_measures(schema, original, model_set, view.list_learned_measures(schema))
+    (interval,) = model_set.estimate_groups(aggregation, 0.95).measures
+    return aggregation != original, interval.low[0].as_py(), interval.high[0].as_py()
+
+
+def test_learning_survives_a_failover_under_inserts(tmp_path, monkeypatch):
+    monkeypatch.setattr(learning, "MIN_DELAY_US", 0)
+
+    async def scenario(cluster):
+        schema, row_count = await create_settled_table(cluster), 100_000
+
+        async def insert_and_estimate():
+            nonlocal row_count
+            view = await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+            row_count += 100
+            assert (view.status, count_modelled_rows(view, schema)) == ("complete", row_count)
+            return estimate_count(view, schema)
+
+        with suspend_rebuilds(monkeypatch):
+            await report_demands(cluster, schema)
+            assert not (await insert_and_estimate())[0]
+            await cluster.stop_nodes(cluster.context.topology.controller.node_id)
+            assert not (await insert_and_estimate())[0]
+
+        async def reads_learned_measure():
+            return (await insert_and_estimate())[0]
+
+        await wait_until(reads_learned_measure)
+        _, low, high = await insert_and_estimate()
+        async with open_sql_runner(cluster) as run_sql:
+            result = await wait_until(lambda: run_sql("SELECT COUNT(*) FROM events WHERE cost >= 1.2345"))
+        assert low == high == result.table[0][0].as_py()
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_deletion_does_not_wait_for_learning(tmp_path, monkeypatch):
+    monkeypatch.setattr(learning, "MIN_DELAY_US", 0)
+    plan_rebuilds = TrainingPolicy._plan_rebuilds
+
+    async def scenario(cluster):
+        schema = await create_settled_table(cluster)
+        monkeypatch.setattr(
+            TrainingPolicy,
+            "_plan_rebuilds",
+            lambda *arguments: [job for job in plan_rebuilds(*arguments) if job.kind is JobKind.SUBTRACT],
+        )
+        await report_demands(cluster, schema)
+        async with open_sql_runner(cluster) as run_sql:
+            await run_sql("DELETE FROM events WHERE cost < 0.5")
+            row_count = await count_exactly(run_sql)
+        assert 0 < row_count < 100_000
+        assert (
+            count_modelled_rows(await cluster.acquire_view(await cluster.views.read_acknowledged_tick()), schema)
+            == row_count
+        )
+
+    run_scenario(tmp_path, scenario, node_count=1)
