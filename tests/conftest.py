@@ -9,5 +9,6 @@ from draftmark.cluster import ClusterFile, start_cluster, stop_cluster
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFile]:
     """Three nodes and two gateways, shared by a test process: use unique table names and inject no faults."""
     directory = tmp_path_factory.mktemp("cluster")
-    yield start_cluster(directory, node_count=3, gateway_count=2)
+    # Learning in the background would replace the samples of shared tables between two queries of a test.
+    yield start_cluster(directory, node_count=3, gateway_count=2, settings={"learning_core_count": 0})
     stop_cluster(directory)

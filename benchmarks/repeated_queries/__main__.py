@@ -103,7 +103,7 @@ def main(workload, shipment_count, duration_s, node_count, seed):
         return read_week().items() if workload == "week" else [(each, draw_query(each, random)) for each in SHAPES]
 
     with tempfile.TemporaryDirectory() as directory:
-        cluster = start_cluster(directory, node_count, settings={"learning_cores_per_node": 0})
+        cluster = start_cluster(directory, node_count, settings={"learning_core_count": 0})
         try:
             with connect(cluster.gateways[0].http_url, token=cluster.token) as client:
                 for (name, columns), rows in zip(DIMENSION_COLUMNS.items(), dimensions, strict=True):

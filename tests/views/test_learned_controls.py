@@ -6,6 +6,7 @@ from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.gateway.query_shapes import substitute_measures
 from draftmark.model.learned_controls import LearnedMeasure, LearnedSet
 from draftmark.sql.aggregation import Aggregation, And, Measure, RangeCondition
+from tests.backup.harness import Operator
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_state, wait_until
 from tests.views.test_successors import count_exactly, open_sql_runner, suspend_rebuilds
 
@@ -35,7 +36,7 @@ def estimate_count(view, schema):
     return aggregation != original, interval.low[0].as_py(), interval.high[0].as_py()
 
 
-def test_learning_survives_a_failover_under_inserts(tmp_path, monkeypatch):
+def test_learning_survives_a_failover_under_inserts_and_stays_out_of_backups(tmp_path, monkeypatch):
     monkeypatch.setattr(learning, "MIN_DELAY_US", 0)
 
     async def scenario(cluster):
@@ -61,7 +62,14 @@ def test_learning_survives_a_failover_under_inserts(tmp_path, monkeypatch):
         _, low, high = await insert_and_estimate()
         async with open_sql_runner(cluster) as run_sql:
             result = await wait_until(lambda: run_sql("SELECT COUNT(*) FROM events WHERE cost >= 1.2345"))
-        assert low == high == result.table[0][0].as_py()
+            assert low == high == result.table[0][0].as_py()
+
+            await (operator := Operator(cluster, run_sql)).write_backup()
+            await run_sql("DROP TABLE events")
+            await operator.restore_backup()
+            assert await count_exactly(run_sql) == row_count
+        (restored,) = (await operator.read_tables()).values()
+        assert restored.columns == schema.columns
 
     run_scenario(tmp_path, scenario)
 

@@ -296,8 +296,7 @@ class TableUpdater:
         """Return the view to serve, and either the same object or its revision with other controls."""
         if table.row_count <= MAX_EXACT_ROW_COUNT or table.rebuilding_row_count:
             return table, table
-        topology = self._context.topology
-        core_count = topology.settings.learning_cores_per_node * len(topology.nodes)
+        core_count = self._context.topology.settings.learning_core_count
         revised = replace(table, learned_controls=self._learner.choose_records(schema, table, cut.tick, core_count))
         if revised.list_controls() == table.list_controls():
             return revised, revised
@@ -315,6 +314,9 @@ class TableUpdater:
     def _is_successor_ready(self, table: TableView, successor: TableView) -> bool:
         if table.rebuilding_row_count or successor.rebuilding_row_count:
             return successor.rebuilding_row_count <= table.rebuilding_row_count
+        is_learning = successor.learned_controls and successor.list_controls() != table.list_controls()
+        if is_learning and successor.plan is None and successor.row_count > MAX_EXACT_ROW_COUNT:
+            return False
         # Each tick adds a delta, so waiting for those would never end.
         files = {model.file for model in table.models}
         windows = [each for each in successor.models if each.kind is not ModelKind.DELTA and each.file not in files]

@@ -182,7 +182,8 @@ class TrainingPolicy:
 
     def _plan_next_plan(self) -> Iterator[TrainingJob]:
         models, plan, row_count = self.table.models, self.table.plan, self.table.row_count
-        if row_count <= MAX_EXACT_ROW_COUNT or models[-1].kind is not ModelKind.DELTA:
+        is_awaited = self.table.learned_controls and not plan  # Deltas without a plan lack the learned sets.
+        if row_count <= MAX_EXACT_ROW_COUNT or not (is_awaited or models[-1].kind is ModelKind.DELTA):
             return
         if plan and plan.file.holders and plan.column_count == len(self.schema.columns):
             is_resized = (

@@ -54,7 +54,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     max_concurrent_replica_moves: PositiveInt = 16
     min_rebalance_bytes: PositiveInt = 8_000_000  # Replicas are not swapped to even out less than this.
     audit_cores_per_shard: float = 0.005  # The budget of audits, as docs/refinement.md describes; 0 disables them.
-    learning_cores_per_node: float = 0.1  # For retraining with learned controls; with 0, only OPTIMIZE TABLE learns.
+    learning_core_count: float = 0.5  # Mean cores of background learning; with 0, only OPTIMIZE TABLE learns.
     model_budget_bytes: PositiveInt = 16_000_000_000  # The models of all tables, which each gateway host maps.
     # Above it, the models of a table omit group columns. 0 derives it from the memory of the hosts.
     max_table_key_count: Annotated[int, msgspec.Meta(ge=0)] = 0

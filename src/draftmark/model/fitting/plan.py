@@ -87,7 +87,7 @@ class Plan(msgspec.Struct, frozen=True, eq=False, weakref=True):
     size_function: SizeFunction
     time_axis: TimeAxis
     stratum_sets: tuple[SetPlan, ...]
-    omitted_columns: tuple[str, ...]  # The long texts that samples do not have.
+    omitted_columns: tuple[str, ...]  # The long texts and the markers that samples do not have.
     max_category_value_count: int  # A larger dictionary loses its stratum set, unless it is a group column's.
     max_pair_count: int = 1_000_000  # A stratum set with more pairs is dropped.
     sketches: tuple[SketchPlan, ...] = ()

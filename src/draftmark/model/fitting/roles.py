@@ -10,7 +10,7 @@ from draftmark.column_roles import is_identifier_name
 from draftmark.model.fitting.bins import MAX_SMALL_DOMAIN
 from draftmark.model.fitting.columns import Dictionary, get_value_type, is_category, read_numbers
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import TableSchema
+from draftmark.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.storage_types import StorageType
 
 _MAX_MEAN_TEXT_BYTES = 64
@@ -31,6 +31,8 @@ def choose_roles(
     measures, binned, stratified, omitted = [], [], [], []
     for column in schema.columns:
         name, values = column.name, pilot[column.name]
+        if column.is_dropped and name.startswith(LEARNED_NAME_PREFIX):  # Only a marker's summary is read.
+            omitted.append(name)
         if column.is_dropped or name == schema.time_column:
             continue
         if is_category(schema, column):
