@@ -13,7 +13,7 @@ from draftmark.controller.learning import (
 )
 from draftmark.controller.model_messages import ControlDemand
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
-from draftmark.model.learned_controls import LearnedMeasure
+from draftmark.model.fitting.learned_controls import LearnedMeasure
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import RangeCondition
 

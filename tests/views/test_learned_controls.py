@@ -4,7 +4,7 @@ from draftmark.controller import learning
 from draftmark.controller.model_messages import REPORT_DEMAND, ControlDemand
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.gateway.query_shapes import substitute_measures
-from draftmark.model.learned_controls import LearnedMeasure, LearnedSet
+from draftmark.model.fitting.learned_controls import LearnedMeasure, LearnedSet
 from draftmark.sql.aggregation import Aggregation, And, Measure, RangeCondition
 from tests.backup.harness import Operator
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_state, wait_until

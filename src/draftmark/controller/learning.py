@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from draftmark.controller.model_messages import ControlDemand
 from draftmark.controller.view import ControlRecord, TableView
+from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, LearnedSet
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.model.learned_controls import Control, LearnedMeasure, LearnedSet
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 

@@ -11,7 +11,7 @@ import msgspec
 
 from draftmark.controller.view import RowRange
 from draftmark.formats import FORMAT_VERSION
-from draftmark.model.learned_controls import Control, LearnedMeasure, add_learned_columns, list_measures
+from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, add_learned_columns, list_measures
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference

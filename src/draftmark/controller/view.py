@@ -14,7 +14,7 @@ import msgspec
 from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.formats import LATEST_FORMATS, get_active_formats
-from draftmark.model.learned_controls import Control
+from draftmark.model.fitting.learned_controls import Control
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import Buffer, FileReference
 

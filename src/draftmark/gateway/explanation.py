@@ -7,7 +7,7 @@ import numpy as np
 
 from draftmark.gateway.query_shapes import list_candidate_measures, list_controls, substitute_measures
 from draftmark.gateway.served_view import ServedView
-from draftmark.model.learned_controls import LearnedSet
+from draftmark.model.fitting.learned_controls import LearnedSet
 from draftmark.scan.predicates import collect_columns, list_conjuncts
 from draftmark.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.sql.aggregation import Aggregation, ColumnKey, GroupEstimates, RangeCondition, TextCondition

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.model.learned_controls import Control, LearnedMeasure, LearnedSet, create_column, is_defined
+from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, LearnedSet, create_column, is_defined
 from draftmark.scan.predicates import collect_columns, list_column_conjuncts, list_conjuncts
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (

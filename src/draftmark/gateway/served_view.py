@@ -12,7 +12,7 @@ from draftmark.gateway.keyed_estimates import KeyedModelSet, create_copy_conditi
 from draftmark.gateway.runs.run_files import Run
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.table_view import Dictionary
-from draftmark.model.learned_controls import LearnedMeasure, copy_learned_columns, list_measures
+from draftmark.model.fitting.learned_controls import LearnedMeasure, copy_learned_columns, list_measures
 from draftmark.query_budget import get_user_name
 from draftmark.replaced_rows import derive_replaced_schema, get_replaced_table_id
 from draftmark.scan.predicates import list_column_conjuncts

@@ -8,7 +8,7 @@ from draftmark.controller.model_messages import REPORT_DEMAND, ControlDemand
 from draftmark.coordinator.context import ProcessContext
 from draftmark.gateway.query_shapes import list_controls
 from draftmark.gateway.served_view import ServedView
-from draftmark.model.learned_controls import Control
+from draftmark.model.fitting.learned_controls import Control
 from draftmark.query_budget import get_user_name
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation

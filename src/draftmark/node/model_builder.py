@@ -31,11 +31,11 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.heap import trim_heap
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.files import EncodedFile
+from draftmark.model.fitting.learned_controls import LearnedSet
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
 from draftmark.model.fitting.merging import attach_sample, merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.reports import ReportFormat, add_reports
-from draftmark.model.learned_controls import LearnedSet
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.node.delta_fetcher import DeltaFetcher
 from draftmark.node.file_assembly import assemble_on_holders

@@ -20,9 +20,9 @@ from draftmark.controller.model_messages import CountRowsRequest, ShardRows, Tim
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output, write_task_result
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.fitting.learned_controls import add_learned_columns, add_learned_values
 from draftmark.model.fitting.pilots import draw_pilot_report
 from draftmark.model.fitting.reports import fit_report
-from draftmark.model.learned_controls import add_learned_columns, add_learned_values
 from draftmark.node.plan_cache import SETTINGS, PlanCache
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.report_messages import (
