@@ -11,7 +11,15 @@ from draftmark.model.estimation.stratum_choice import choose_strata
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.table import fit_table
-from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition
+from draftmark.sql.aggregation import (
+    Aggregation,
+    And,
+    ColumnKey,
+    Measure,
+    NumericBucketKey,
+    RangeCondition,
+    TextCondition,
+)
 from tests.model.fitting_tables import create_table, draw_columns
 
 
@@ -55,3 +63,13 @@ def test_filled_gaps_add_no_group(table):
     expected = {item["values"]: item["counts"] for item in pc.value_counts(rows["lane"].drop_null()).to_pylist()}
     del expected[excluded]
     assert dict(zip(groups.keys[0].to_pylist(), groups.measures[0].estimate.to_pylist(), strict=True)) == expected
+
+
+def test_literals_do_not_grow_the_cache_of_a_view(table):
+    view, _ = table
+    model_set, sizes = ModelSet(view.schema, view.synopses), []
+    for limit in (9, 3, 4, 5, 6):  # The number of buckets is the stride of the lanes.
+        keys = ColumnKey("lane"), NumericBucketKey("pieces", 1)
+        model_set.estimate_groups(Aggregation(RangeCondition("pieces", ((0, limit),)), keys, (Measure("count"),)), 0.95)
+        sizes.append(len(model_set._view._shared))
+    assert sizes[-1] == sizes[1]

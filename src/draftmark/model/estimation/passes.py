@@ -205,7 +205,7 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ran
     cell_count, has_variance = request.cell_count, _has_representable_variance(request)
     quantile = quantile if has_variance else np.inf  # Only the hard limits remain.
     feature_count = FIRST_FILTER_FEATURE + 2 * request.control_count if request.control_count else 1
-    charge_bytes(cell_count * (512 + 64 * feature_count), "the cells")
+    charge_bytes(cell_count * (768 + 64 * feature_count), "the cells")
     cells, feature_totals = create_cells(cell_count), np.empty((cell_count, feature_count, UNSUMMED + 1))
     sampled = _select_sources(request, is_complete=False)
     if len(sampled.sources) < len(request.compiled.sources):

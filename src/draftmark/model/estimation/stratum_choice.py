@@ -1,6 +1,7 @@
 """Chooses the stratum set through which a pass reads each synopsis, and its strata that pass the conditions."""
 
-from collections.abc import Iterator, Mapping
+import functools
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from draftmark.model.estimation.source_table import (
     get_code_maps,
     get_stratum_index,
 )
+from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import TableView
 from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
 from draftmark.model.vectors import get_address, view_array
@@ -23,6 +25,7 @@ MAX_FILTERED_PART_COUNT = 16  # Up to this many parts, each is a filter on all r
 _MAX_SLICE_COUNT = 50_000  # Beyond it, conditions on categories are filters instead of selecting strata.
 _STRATA_PER_DOUBLING = 50  # A group of this many strata costs as much as one stratum of twice the rows.
 _DECIDED_FACTOR = 0.01  # The preference for a set that leaves no filter to the sample.
+_MAX_CACHED_LIST_COUNT = 256  # Of candidates, for each view.
 # The fields of a category that a query groups or filters. Its mask's address and its stride are 0 if it has none.
 _CODE_MAPS, _MASK, _VALUE_COUNT, _STRIDE = range(4)
 # The fields of a candidate set. It ends with the indices of its two columns among the categories, or -1.
@@ -34,14 +37,18 @@ class _Candidates(NamedTuple):
     keys: list[tuple[int, tuple[str, ...]]]  # The index of the synopsis, and the columns.
 
 
-def _list_candidates(view: TableView, names: tuple[str, ...]) -> _Candidates:
+def _list_candidates(synopses: Sequence[StoredSynopsis], names: tuple[str, ...]) -> _Candidates:
     rows, keys, usable = [], [], set(names)
-    for index, stored in enumerate(view.synopses):
+    for index, stored in enumerate(synopses):
         for columns in filter(usable.issuperset, stored.stratum_sets):
             address, positions = stored.get_shared(describe_set, columns).address, [*map(names.index, columns), -1, -1]
             rows.append((index, address, stored.row_count, *stored.time_range, *positions[:2]))
             keys.append((index, columns))
     return _Candidates(np.array(rows, np.int64).reshape(-1, _COLUMNS + 2), keys)
+
+
+def _create_candidate_cache(view: TableView) -> Callable[[tuple[str, ...]], _Candidates]:
+    return functools.lru_cache(_MAX_CACHED_LIST_COUNT)(functools.partial(_list_candidates, view.synopses))
 
 
 @compile_helper
@@ -203,13 +210,16 @@ def choose_strata(
     for name in names:
         mask_span = (get_address(masks[name]), len(masks[name])) if name in masks else (0, 0)
         categories += view.get_shared(describe_code_maps, name).address, *mask_span, strides.get(name, 0)
-    fields, keys = view.get_shared(_list_candidates, names)
+    fields, keys = view.get_shared(_create_candidate_cache)(names)
     time_range = (times.item(0), times.item(-1)) if len(times) and range_count else (0, -(2**63))
     matrix = np.array(categories, np.int64).reshape(-1, _STRIDE + 1)
     choices, strata, ids = _choose_sets(fields, matrix, *time_range, range_count, bool(conditions.numbers))
     for candidate, start, stop in choices.tolist():
         index, columns = keys[candidate]
-        if masks.keys().isdisjoint(columns):
-            yield index, columns, *view.get_shared(_list_all_strata, index, columns, *map(strides.get, columns))
-        else:
+        own_strides = [strides.get(name, 0) for name in columns]
+        if not masks.keys().isdisjoint(columns):
             yield index, columns, strata[start:stop], ids[start:stop]
+        elif own_strides in ([], [1]):  # Other strides can depend on literals, and would fill the memory.
+            yield index, columns, *view.get_shared(_list_all_strata, index, columns, *own_strides)
+        else:
+            yield index, columns, *_list_all_strata(view, index, columns, *own_strides)
