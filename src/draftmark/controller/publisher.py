@@ -38,6 +38,7 @@ from draftmark.controller.view import (
     decode_view,
     encode_view,
 )
+from draftmark.controller.view_lease import LeasePolicy, wait_for_lease_expiry
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
@@ -74,6 +75,7 @@ class Publisher:
         self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
+        self._lease_policy = LeasePolicy()
         self._clock = ClusterClock(context, liveness.suspects)
         self._updater = TableUpdater(
             context, shard_client, liveness.suspects, self._is_prefetched, self._expedite_tick, self._clock
@@ -91,6 +93,7 @@ class Publisher:
         self._published: tuple[Manifest, FileReference] | None = None
         self._copied: tuple[Manifest, FileReference] | None = None  # A rebuilt coordinator would continue from it.
         self._published_tick = 0
+        self._view_record: ViewRecord | None = None  # The value of VIEW_KEY at `_revisions[VIEW_KEY]`.
         self._recounted_generations: dict[str, dict[int, int]] = {}  # By table id, until every table is recounted.
         self._loading_digest = ""
         self._offered_manifest: Manifest | None = None  # The one with `_loading_digest`, once a gateway has sent it.
@@ -156,11 +159,11 @@ class Publisher:
 
     async def _load_view(self) -> None:
         await self._records.load_records()
-        entry = await self._context.coordinator.read_entry(VIEW_KEY)
-        self._revisions[VIEW_KEY] = entry.revision if entry else 0
-        if (entry := entry or await self._context.coordinator.read_entry(RECOVERY_VIEW_KEY)) is None:
-            return
-        record = decode_view(entry.value, ViewRecord)
+        await self._read_view_record()
+        if (record := self._view_record) is None:
+            if (entry := await self._context.coordinator.read_entry(RECOVERY_VIEW_KEY)) is None:
+                return
+            record = decode_view(entry.value, ViewRecord)
         if self._loading_digest != record.manifest.digest:
             self._loading_digest, self._offered_manifest = record.manifest.digest, None
         if self._offered_manifest is not None:
@@ -183,6 +186,15 @@ class Publisher:
         self._tick, self._manifest = record.tick, decode_manifest(content)
         self._staged = self._published = (self._manifest, record.manifest)
         self._published_tick = record.tick
+
+    async def _read_view_record(self) -> None:
+        entry = await self._context.coordinator.read_entry(VIEW_KEY)
+        self._view_record = decode_view(entry.value, ViewRecord) if entry else None
+        self._revisions[VIEW_KEY] = entry.revision if entry else 0
+
+    async def _write_view_record(self, record: ViewRecord) -> None:
+        await self._write_key(VIEW_KEY, encode_view(record), {})
+        self._view_record = record
 
     async def _accept_manifest(self, content: bytes) -> Empty:
         if not self._tick and compute_digest(content) == self._loading_digest:
@@ -369,14 +381,20 @@ class Publisher:
                 await self._demand_changed.wait(0.1)
             timer.end_stage("prefetch")
         if VIEW_KEY not in self._revisions:
-            entry = await self._context.coordinator.read_entry(VIEW_KEY)
-            self._revisions[VIEW_KEY] = entry.revision if entry else 0
-        if not self._revisions[VIEW_KEY]:
+            await self._read_view_record()
+        if self._view_record is None:
             await self._require_awaited_shards(manifest)
-        view = encode_view(ViewRecord(tick, staged[1]))
-        await self._copy_view(view, tick, manifest)
+        elif self._view_record.lease != "none":
+            await self._write_view_record(msgspec.structs.replace(self._view_record, lease="revoked"))
+            await wait_for_lease_expiry(self._context.coordinator, self._revisions[VIEW_KEY])
+            timer.end_stage("lease")
+        record = ViewRecord(tick, staged[1])
+        await self._copy_view(encode_view(record), tick, manifest)
         self._copied = staged
-        await self._write_key(VIEW_KEY, view, {})
+        awaited_interval_s = self._cadence.compute_awaited_interval_s(len(self._context.topology.shards))
+        if self._lease_policy.may_grant_lease(awaited_interval_s, time.monotonic()):
+            record = msgspec.structs.replace(record, lease="granted")
+        await self._write_view_record(record)
         self._published, self._published_tick = staged, tick
         timer.log_stages("commit")
 
@@ -439,6 +457,7 @@ class Publisher:
             report.gateway_id, report.ready_digests, time.monotonic(), report.is_busy, report.format_version
         )
         self._cadence.record_demand(report.awaited_tick, report.written_tick)
+        self._lease_policy.record_report(report.requests_lease, report.awaited_tick > 0, time.monotonic())
         self._demand_changed.notify()
         errors = {
             table_id: error

@@ -7,7 +7,7 @@ import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -365,9 +365,10 @@ class Manifest(msgspec.Struct, frozen=True):
         return Cut(tick, {shard_id: covered or 0 for shard_id, covered in self.lagging_shards.items()})
 
 
-class ViewRecord(msgspec.Struct, frozen=True):
+class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     tick: int  # The watermark. It increases with every publication.
     manifest: FileReference
+    lease: Literal["none", "granted", "revoked"] = "none"  # See view_lease.py.
 
 
 def join_ranges(models: Sequence[ModelRecord]) -> RowRange:

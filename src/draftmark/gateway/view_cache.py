@@ -263,6 +263,7 @@ class ViewCache:
             written_tick=self._written_tick,
             optimize_ticks={demand.optimized_table_id: demand.tick for demand in demands if demand.optimized_table_id},
             is_busy=self._is_busy(),
+            requests_lease=self._floor.requests_lease(),
         )
 
     def _handle_response(self, response: ControllerReport) -> None:
