@@ -71,7 +71,8 @@ class PrimaryKey(msgspec.Struct, frozen=True, omit_defaults=True):
     columns: tuple[str, ...]
     version_column: str | None = None
     replaced_tick: int = 0  # A read omits the rows that were replaced through it, or if 0, through `tombstone_tick`.
-    applied_deletion_count: int = 0  # In a write: the deletions that a published view applies.
+    applied_deletion_count: int = 0  # In a write, this and the next are those of a published view.
+    retained_tick: int = 0
 
     def list_columns(self) -> list[str]:
         return [*self.columns, *filter(None, [self.version_column])]

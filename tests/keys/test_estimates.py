@@ -66,6 +66,10 @@ def test_replaced_values_leave_no_false_exact_result(tmp_path):
         assert await read_rows("SELECT SUM(x), COUNT(*) FROM prices WHERE kind = 'q'") == [((None,) * 3, (0,) * 3)]
         (row,) = await read_rows("SELECT SUM(x), MAX(x), SUM(42 / n) FROM prices", "auto")
         assert [cell.estimate for cell in row] == [7, 4, 125]
+        await feed.run_sql(f"INSERT INTO prices VALUES ('f', 's', 0, {9 * 10**18}), ('g', 's', 0, {9 * 10**18 + 43})")
+        for mode in ("model", "auto"):
+            ((cell,),) = await read_rows("SELECT SUM(n) FROM prices", mode)
+            assert cell.low <= 18 * 10**18 + 57 <= cell.high
 
     run_feed(tmp_path, scenario)
 

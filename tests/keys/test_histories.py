@@ -1,11 +1,13 @@
 """Seeded histories of a table with a primary key match the reference."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
 from draftmark.controller import folding, retention
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import QueryRequest
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.node import replacements
@@ -235,5 +237,74 @@ def test_table_changes(tmp_path):
         for mode in ("exact", "model"):
             result = await feed.run_sql("SELECT COUNT(*), COUNT(doubled) FROM events", mode)
             assert list_rows(result)[0][:2] == ((1100,) * 3, (0,) * 3)
+
+    run_feed(tmp_path, scenario)
+
+
+async def read_pairs(feed):
+    return [tuple(row.values()) for row in (await feed.run_sql("SELECT k, v FROM pairs ORDER BY k")).table.to_pylist()]
+
+
+def test_expired_key_accepts_a_lower_version(tmp_path):
+    async def scenario(feed):
+        async def has_expired():
+            return not await read_pairs(feed)
+
+        options = "version_column = 'v', retention = '1 second'"
+        await feed.run_sql(f"CREATE TABLE pairs (k INT PRIMARY KEY, v INT) WITH ({options})")
+        await feed.run_sql("INSERT INTO pairs VALUES (1, 5)")
+        await wait_until(has_expired)
+        await feed.run_sql("ALTER TABLE pairs RESET (retention)")
+        await feed.run_sql("INSERT INTO pairs VALUES (1, 1)")
+        assert await read_pairs(feed) == [(1, 1)]
+
+    run_feed(tmp_path, scenario)
+
+
+def test_key_of_a_postponed_deletion_accepts_a_lower_version(tmp_path, monkeypatch):
+    async def scenario(feed):
+        async def is_applied():
+            return len(await read_pairs(feed)) < 2
+
+        await feed.run_sql("CREATE TABLE pairs (k INT PRIMARY KEY, v INT) WITH (version_column = 'v')")
+        await feed.run_sql("INSERT INTO pairs VALUES (1, 5), (2, 5)")
+        with monkeypatch.context() as patch:
+            patch.setattr(folding.FoldPlanner, "prepare_fold", AsyncMock(return_value=None))
+            timeout = DraftmarkError(ErrorCode.TIMEOUT, "the deletion continues")
+            patch.setattr(feed.gateway._view_cache, "wait_for_deletions", AsyncMock(side_effect=timeout))
+            with pytest.raises(DraftmarkError, match="continues"):
+                await feed.gateway.execute_statement(QueryRequest("DELETE FROM pairs"), feed.user)
+            await feed.run_sql("INSERT INTO pairs VALUES (1, 1)")
+            assert await read_pairs(feed) == [(1, 1), (2, 5)]
+        await wait_until(is_applied)
+        assert await read_pairs(feed) == [(1, 1)]
+
+    run_feed(tmp_path, scenario)
+
+
+def test_insert_resumes_no_attempt_whose_row_was_replaced(tmp_path, monkeypatch):
+    async def scenario(feed):
+        await feed.run_sql("CREATE TABLE pairs (k INT PRIMARY KEY, v INT)")
+        with monkeypatch.context() as patch, pytest.raises(asyncio.CancelledError):
+            patch.setattr(feed.gateway, "_wait_for_rows", AsyncMock(side_effect=asyncio.CancelledError))
+            await feed.run_sql("INSERT INTO pairs VALUES (1, 1)")
+        await feed.run_sql("INSERT INTO pairs VALUES (1, 2)", attempt=("second", 0))
+        await feed.run_sql("INSERT INTO pairs VALUES (1, 1)")
+        await feed.run_sql("INSERT INTO pairs VALUES (1, 2)", attempt=("second", 1))
+        assert await read_pairs(feed) == [(1, 1)]
+
+    run_feed(tmp_path, scenario)
+
+
+def test_replaced_rows_do_not_make_a_lookup_table_the_main_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(folding, "MAX_REPLACED_SHARE", 1.0)
+
+    async def scenario(feed):
+        await feed.run_sql("CREATE TABLE pairs (k BIGINT PRIMARY KEY, v INT)")
+        await feed.run_sql("CREATE TABLE facts AS SELECT n % 10 AS k FROM generate_series(1, 15) n")
+        for version in (1, 2):
+            await feed.run_sql(f"INSERT INTO pairs SELECT n, {version} FROM generate_series(0, 9) n")
+        plan = await feed.run_sql("EXPLAIN SELECT SUM(v) FROM facts JOIN pairs USING (k)")
+        assert "Scan the rows of facts on every shard" in plan.table[0].to_pylist()
 
     run_feed(tmp_path, scenario)

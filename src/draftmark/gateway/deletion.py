@@ -101,7 +101,12 @@ class RowDeleter:
 
         await self._catalog.commit_change(create_writes, deadline - time.monotonic())
         lease_expiry_time = time.monotonic() + LEASE_S
-        await self._view_cache.wait_for_deletions(schema, deadline - time.monotonic())
+        try:
+            await self._view_cache.wait_for_deletions(schema, deadline - time.monotonic())
+        except DraftmarkError:
+            if schema.primary_key:  # Every gateway must know `deletion_count`; see keyed_writes.py.
+                await asyncio.sleep(lease_expiry_time - time.monotonic())
+            raise
         view = self._view_cache.latest_view
         if predicate is None:  # Every gateway must know `truncated_tick`.
             await asyncio.sleep(lease_expiry_time - time.monotonic())

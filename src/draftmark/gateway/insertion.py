@@ -128,6 +128,14 @@ class TableWriter:
             await wait_for_rows(last_tick := await self._store_batches(batches, idempotency_key, user, deadline))
             return last_tick
         digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)]))
+        # A table with a primary key resumes no other request, whose rows may have been replaced since.
+        request_id = request.attempt[0] if request.attempt else uuid.uuid4().hex
+        own_key = hashlib.sha256(digest.digest() + request_id.encode()).hexdigest()[:32] + "/keyed"
+        keyed_batches = {schema: batches.pop(schema) for schema in list(batches) if schema.primary_key}
+        if not batches:
+            require_client()
+            await wait_for_rows(last_tick := await self._store_batches(keyed_batches, own_key, user, deadline))
+            return last_tick
         deletion_counts = {schema.table_id: schema.deletion_count for schema in batches}
         attempt = InsertAttempt(self._coordinator, digest.digest(), deletion_counts, request.attempt)
 
@@ -142,6 +150,7 @@ class TableWriter:
                 if attempt.is_resumed and (has_deletion := await self._has_later_deletion(attempt.record, deadline)):
                     raise _build_conflict_error("a DELETE has run")
                 last_tick = await self._store_batches(batches, attempt.record.idempotency_key, user, deadline)
+                last_tick = max(last_tick, await self._store_batches(keyed_batches, own_key, user, deadline))
                 await wait_for_rows(last_tick)
             finally:
                 renewals.cancel()

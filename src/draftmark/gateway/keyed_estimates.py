@@ -28,7 +28,7 @@ _OPPOSITE_FUNCTIONS = {"min": "max", "max": "min"}
 _STORED_MISS_SHARE = 0.8  # The replaced rows are fewer, so their intervals can afford the larger quantile.
 _ROUNDING_SHARE = 2.0**-44  # Of the magnitude of the terms of a sum.
 _MAX_EXACT_ERROR = 1e-10  # Relative. The models call a sum with less rounding exact.
-_MAX_INTEGER = 2.0**62
+_MAX_INTEGER, _MAX_EXACT_INTEGER = 2.0**62, 2.0**53
 
 
 def create_copy_conditions(table: TableView, replaced: TableView) -> tuple[RangeCondition, ...]:
@@ -125,8 +125,8 @@ def _bound_replaced_values(replaced: _Side, measure: Measure) -> np.ndarray | fl
 
 def _subtract_sums(stored: _Side, replaced: _Side, measure: Measure, count: _Count) -> np.ndarray:
     terms = [np.nan_to_num(side.get_floats(measure)) for side in (stored, replaced)]
-    is_integer = not any(pa.types.is_floating(side.intervals[measure].low.type) for side in (stored, replaced))
-    if is_integer := is_integer and max(np.abs(each).max(initial=0) for each in terms) < _MAX_INTEGER:
+    are_floats = [pa.types.is_floating(side.intervals[measure].low.type) for side in (stored, replaced)]
+    if is_integer := not any(are_floats) and max(np.abs(each).max(initial=0) for each in terms) < _MAX_INTEGER:
         terms = [side.get_integers(measure) for side in (stored, replaced)]
     may_be_absent = count.replaced[1] == 0  # The bounds of a sum hold only if it has a value.
     terms[1][1:] = np.where(may_be_absent, [terms[1][1].clip(None, 0), terms[1][2].clip(0)], terms[1][1:])
@@ -137,6 +137,8 @@ def _subtract_sums(stored: _Side, replaced: _Side, measure: Measure, count: _Cou
     magnitudes = (
         np.abs(terms[0][0]) + np.abs(terms[1][0]) + _bound_replaced_values(replaced, measure) * count.replaced[2]
     )
+    if not all(are_floats):  # An integer sum is exact only to the last digit.
+        return values + np.where(magnitudes < _MAX_EXACT_INTEGER, 0, _ROUNDING_SHARE * magnitudes) * [[0], [-1], [1]]
     return _add_rounding(values, magnitudes * (count.replaced[2] > 0))
 
 

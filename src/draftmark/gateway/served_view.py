@@ -221,6 +221,13 @@ class ServedView:
             self._loaded.row_counts[schema.table_id] = row_count
         return row_count
 
+    def count_live_rows(self, schema: TableSchema) -> int:
+        """Omit replaced rows. The result is too low while the models have copies of rows that they omit."""
+        row_count = self.count_rows(schema)
+        return (
+            max(row_count - self._get_replaced_view(schema.table_id).row_count, 0) if schema.primary_key else row_count
+        )
+
     def measure_backlog(self, schema: TableSchema, min_age_us: int) -> int:
         """Return the bytes of the table's deltas, or 0 if all of their rows are newer than `min_age_us`."""
         return self._get_table_view(schema).measure_backlog(self.tick - min_age_us)
@@ -239,7 +246,7 @@ class ServedView:
         omitted_names = view.coarsening.omitted_columns if view.coarsening else ()
         measure_count = len(list_measures(view.list_controls()))
         return TableStatistics(
-            row_count=max(self.count_rows(schema) - self._get_replaced_view(schema.table_id).row_count, 0),
+            row_count=self.count_live_rows(schema),
             model_bytes=model_bytes,
             point_bytes=min(sum(run.info.point_bytes for run in table.runs), model_bytes) if table else 0,
             window_count=len(records) - delta_count,

@@ -30,6 +30,7 @@ from draftmark.gateway.deletion import RowDeleter
 from draftmark.gateway.exports import RowExporter
 from draftmark.gateway.health import HealthMonitor
 from draftmark.gateway.insertion import TableWriter, collect_insert
+from draftmark.gateway.keyed_writes import KeyedWritePreparer
 from draftmark.gateway.long_statements import run_sql_work
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
@@ -144,6 +145,7 @@ class GatewayService:
         self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
         self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows, self.find_used_keys)
         self._replacer = TableReplacer(context.coordinator, self._catalog, self._view_cache)
+        self._keyed_writes = KeyedWritePreparer(context, self._shard_client, self._view_cache)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
         execute_locally = partial(self._admit_statement, self._execute_locally)
         self._offloader = QueryOffloader(context.gateway_config, load, execute_locally, self.metrics.registry)
@@ -404,10 +406,9 @@ class GatewayService:
             current = self._catalog.get_current_schema(schema)
             schema = replace(schema, truncated_tick=current.truncated_tick)
             truncated = replace(current, deletion_count=min(current.truncation_number, current.deletion_count))
-            applied_count = self._view_cache.latest_view.get_deletions(schema).count
             if key := schema.primary_key:
-                schema = replace(schema, primary_key=replace(key, applied_deletion_count=applied_count))
-            is_truncating = applied_count < truncated.deletion_count
+                schema = replace(schema, primary_key=await self._keyed_writes.prepare_key(current, key))
+            is_truncating = self._view_cache.latest_view.get_deletions(schema).count < truncated.deletion_count
             wait_for_truncation = partial(self._wait_for_truncation, truncated) if is_truncating else None
             self._view_cache.latest_view.check_backlog(schema)
             rows = schema.convert_public_rows(rows)
@@ -562,7 +563,7 @@ class GatewayService:
 
         if len(schemas) <= 1:
             return await run(schemas, await plan_query(schemas))
-        schemas.sort(key=self._view_cache.latest_view.count_rows, reverse=True)
+        schemas.sort(key=self._view_cache.latest_view.count_live_rows, reverse=True)
         refusals: list[DraftmarkError] = []
         row_refusal = None  # The first that the rows caused, such as a duplicate key.
         for index in range(len(schemas)):

@@ -52,7 +52,7 @@ class _Resolution:
         self._store = store
         self._table = store.keyed_tables[table_id]
         self._tick = self._table.unresolved_ticks[0]
-        self._dropped_tick = store.get_dropped_tick(table_id)
+        self._dropped_tick = max(store.get_dropped_tick(table_id), self._table.retained_tick)
         stored = store.find_stored_schema(table_id) or TableSchema("", (), table_id)  # None if all rows have expired.
         state = store.get_table_state(replace(stored, deletion_count=0))
         applied_count = max(self._table.applied_deletion_count, state.purged_count)

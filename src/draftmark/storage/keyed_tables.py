@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftmark.replaced_rows import TICK_COLUMN, derive_replaced_schema
+from draftmark.schema import PrimaryKey
 from draftmark.sql.aggregation import And, RangeCondition
 from draftmark.storage.commands import AddTombstone, AppendReplacedRows
 
@@ -12,12 +13,16 @@ class KeyedTable(msgspec.Struct, frozen=True, array_like=True, gc=False):
     next_sequence: int = 0
     unresolved_ticks: tuple[int, ...] = ()  # Ascending. Their rows may replace others that have no copy yet.
     replaced_row_count: int = 0
-    applied_deletion_count: int = 0  # Every view that can cover a new row applies so many deletions.
+    applied_deletion_count: int = 0  # Every view that can cover a new row applies so many deletions,
+    retained_tick: int = 0  # and omits the rows through this tick.
 
-    def add_rows(self, tick: int, row_count: int, applied_deletion_count: int) -> "KeyedTable":
+    def add_rows(self, tick: int, row_count: int, key: PrimaryKey) -> "KeyedTable":
         ticks = self.unresolved_ticks if tick in self.unresolved_ticks else (*self.unresolved_ticks, tick)
-        deletion_count = max(self.applied_deletion_count, applied_deletion_count)
-        return KeyedTable(self.next_sequence + row_count, ticks, self.replaced_row_count, deletion_count)
+        limits = (
+            max(self.applied_deletion_count, key.applied_deletion_count),
+            max(self.retained_tick, key.retained_tick),
+        )
+        return KeyedTable(self.next_sequence + row_count, ticks, self.replaced_row_count, *limits)
 
     def add_replaced_rows(self, command: AppendReplacedRows) -> "KeyedTable | None":
         """Return None if `command` was computed from another state."""

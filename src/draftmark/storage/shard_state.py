@@ -376,8 +376,7 @@ class ShardState(msgspec.Struct):
         block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
         if primary_key := command.schema.primary_key:
             table = self.keyed_tables.get(table_id := command.schema.table_id, KeyedTable())
-            counts = block.encoded_row_count, primary_key.applied_deletion_count
-            self.keyed_tables[table_id] = table.add_rows(block.tick, *counts)
+            self.keyed_tables[table_id] = table.add_rows(block.tick, block.encoded_row_count, primary_key)
         return RowsAppended(ticks, dropped_ticks), block
 
     def _keep_stream_key(self, table_id: str, piece: Piece) -> None:
