@@ -16,7 +16,7 @@ from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 NO_PILOT = MAX_LEVEL + 1
 
-_FIRST_ROUND_SHARE = 0.15
+_FIRST_ROUND_SHARE = 0.1
 _MAX_FIRST_ROW_COUNT = 8192.0
 _MAX_PILOT_ROW_COUNT = 512.0
 _MIN_PILOT_ROW_COUNT = 8.0
@@ -102,20 +102,15 @@ def _compute_priority(row_count: float) -> float:
 def plan_first_round(cells: np.ndarray, budget: float, is_contender: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Return each cell's level and its pilot's. They depend only on the grids, and on `Ranking.is_contender`."""
     indices, count = np.empty(len(cells), np.int64), 0
-    needs, sizes = np.empty(len(cells)), np.empty(len(cells))
+    needs, priorities = np.empty(len(cells)), np.empty(len(cells))
     for index, cell in enumerate(cells):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
         if cell.demand and (len(is_contender) == 0 or is_contender[index]):
             # Dependent filters can match far more rows than the models expect.
             size = np.sqrt(max(cell.model[ROWS] + cell.resolved[ROWS], 1.0) * cell.limits[ROWS, HIGH])
-            indices[count], needs[count], sizes[count] = (
-                index,
-                cell.supply + _CELL_COST,
-                size / _UNIT_PRIORITY_ROW_COUNT,
-            )
+            indices[count], needs[count], priorities[count] = index, cell.supply + _CELL_COST, _compute_priority(size)
             count += 1
-    priorities = np.minimum(sizes[:count] * sizes[:count], sizes[:count]) + _MIN_PRIORITY
-    indices = indices[:count][_find_cap(needs[:count], priorities, budget) * priorities >= _CELL_COST]
+    indices = indices[:count][_find_cap(needs[:count], priorities[:count], budget) * priorities[:count] >= _CELL_COST]
     needs, priorities = needs[: len(indices)], priorities[: len(indices)]
     for position, index in enumerate(indices):
         cell = cells[index]

@@ -20,7 +20,7 @@ _PRIOR_SPREAD = 0.008  # It weighs as much as one precise cell.
 _TYPICAL_SPREAD = 0.03
 _UNBINNED_VARIANCE_FACTOR = 6.0  # The squared spread of a cell without any bins exceeds a binned one's by this factor.
 _COEFFICIENT_SPREAD = 0.7
-_OUTLIER_SCORE = 2.0  # A cell that is more standard deviations from the regression counts less, and trusts it less.
+_OUTLIER_SCORE = 1.8  # A cell that is more standard deviations from the regression counts less, and trusts it less.
 _MAX_LEVERAGE = 0.95
 _MAX_FITTED_VARIANCE = 0.1**2
 _UNREAD_VARIANCE = 1e6
@@ -273,5 +273,7 @@ def choose_estimates(
             if variances[index] != np.inf:
                 error = _sum_products(regressors[index, : lengths[index]], coefficients)
                 own_spread = spread * _compute_spread_factor(regressors[index], has_bins)
+                if lengths[index] == 1 and variances[index] >= _MAX_FITTED_VARIANCE:
+                    own_spread += 1 / matrix[_IS_UNBINNED, _IS_UNBINNED] ** 2  # The variance of its intercept.
                 result[CENTER] = _combine_estimates(result, models[index], error, own_spread, quantile)
             result[CENTER] = clip_estimate(result[CENTER], result[LOWER], result[UPPER], max_error)
