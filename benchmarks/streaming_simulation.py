@@ -87,13 +87,14 @@ class _Simulation:
                 pilot.add_report(report := pilots.fit_pilot_report(schema, row_count, chunks, seed, settings))
                 self.costs["traffic", "pilots"] += len(report)
             scope = pilots.PlanScope(row_count, self.host_count, self.planned_reporter_count)
-            data, window_row_count, _ = pilots.create_plan_file(
+            data, window_row_count, max_row_count = pilots.create_plan_file(
                 pilot, scope, self.shared and self.shared.plan, settings
             )
             self.shared = decode_plan(data)
         self.costs["traffic", "plans"] += (self.reporter_count + _FURTHER_COPY_COUNT) * len(data)
         self.costs["files", "plans"] += len(data)
-        return data, window_row_count + -window_row_count % self.tick_row_count
+        tick_count = min(-(-window_row_count // self.tick_row_count), max_row_count // self.tick_row_count)
+        return data, max(tick_count, 1) * self.tick_row_count
 
     def choose_level(self, rows):
         return choose_file_limits(self.schema, self.shared, len(rows), rows.stop, None, self.settings).level

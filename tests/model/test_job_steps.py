@@ -75,14 +75,14 @@ def test_files_of_every_job_describe_exactly_their_rows(name):
     deltas.append(build_file(schema, initial, True, split_rows(random, first, 3), 20))
     check_synopsis(deltas[1].decode_synopsis(), first)
     delta_plan = ReportFormat(True, 3).derive_plan(shared, FINE_SETTINGS)
-    check_synopsis(files.add_files(deltas, delta_plan, 8000, NO_LIMITS, FINE_SETTINGS), rows[:8000])
+    check_synopsis(files.add_files(deltas, delta_plan, NO_LIMITS, FINE_SETTINGS), rows[:8000])
 
     report = fit_parts(schema, shared, ReportFormat(False, 3), split_rows(random, rows[:8000], 3), 30)
     window = files.attach_deltas(report, deltas, shared, LEVEL)
     assert list_sampled_ids(window) == list_sampled_ids(*(each.decode_synopsis() for each in deltas))
     windows = [EncodedFile(files.encode_file(window, shared, False, 40, FINE_SETTINGS), shared)]
     windows.append(build_file(schema, shared, False, [third], 50))
-    total = files.add_files(windows, shared.plan, len(rows), NO_LIMITS, FINE_SETTINGS)
+    total = files.add_files(windows, shared.plan, NO_LIMITS, FINE_SETTINGS)
     check_synopsis(total, rows)
     check_synopsis(reduce_synopsis(total, FileLimits(LEVEL + 4, 500), FINE_SETTINGS), rows)
     low, high = files.find_time_limits(total) or (None, None)
@@ -114,7 +114,7 @@ def test_rows_may_have_columns_that_the_plan_and_older_files_lack(has_plan):
     old_delta = build_file(old_schema, old_shared, True, [old_rows[:6000]], 1)
     new_delta = build_file(schema, new_shared, True, [rows[6000:]], 2)
     delta_plan = ReportFormat(True, 3).derive_plan(new_shared, FINE_SETTINGS)
-    check_synopsis(files.add_files([new_delta, old_delta], delta_plan, len(rows), NO_LIMITS, FINE_SETTINGS), rows)
+    check_synopsis(files.add_files([new_delta, old_delta], delta_plan, NO_LIMITS, FINE_SETTINGS), rows)
     for deltas, own_rows in (([old_delta], rows[:6000]), ([old_delta, new_delta], rows)):
         window = files.attach_deltas(fit_parts(schema, shared, ReportFormat(False, 3), [own_rows]), deltas, shared, 0)
         check_synopsis(window, own_rows)

@@ -275,7 +275,7 @@ class ModelBuilder:
 
         def create_synopsis() -> Synopsis:
             if isinstance(job, AddFiles):
-                return files.add_files(inputs, plan, request.row_count, limits, SETTINGS)
+                return files.add_files(inputs, plan, limits, SETTINGS)
             return files.attach_deltas(EncodedFile(task.report, shared).decode_synopsis(), inputs, shared, limits.level)
 
         return await self._compute(request, lambda: _finish_file(request, shared, limits, task.seed, create_synopsis()))

@@ -36,6 +36,5 @@ def coarsen_grids(synopsis: Synopsis, value_count: float, settings: FittingSetti
 
 
 def _find_max_step(steps: list[Resolution], available: Resolution) -> int:
-    """Return the last step whose bins can be derived from `available`, which keeps the number of tiers low."""
-    is_derivable = [step.bin_level <= available.bin_level and step.bins_width >= available.bins_width for step in steps]
-    return max(sum(is_derivable) - 1, 0)
+    """Return the last step whose bin level `available` has, which keeps the number of tiers low."""
+    return max(sum(step.bin_level <= available.bin_level for step in steps) - 1, 0)

@@ -1,6 +1,7 @@
 """Builds model files from reports and other files. Each result depends only on the arguments."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.coarsening import thin_sample
 from draftmark.model.fitting.folding import fit_synopsis
-from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, FileLimits, reduce_synopsis
+from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, FileLimits, count_reducible_values, reduce_synopsis
 from draftmark.model.fitting.merging import attach_sample, merge_synopses, subtract_synopsis
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.plan import Plan
@@ -56,17 +57,26 @@ def attach_deltas(report: Synopsis, deltas: Iterable[EncodedFile], shared: Share
     return attach_sample(report, add_samples(report.schema, deltas, shared, level))
 
 
-def add_files(
-    files: Sequence[EncodedFile], plan: Plan, row_count: int, limits: FileLimits, settings: FittingSettings
-) -> Synopsis:
-    """Return the sum of `files`, which have `row_count` rows. The first was fitted under `plan`."""
+def add_files(files: Sequence[EncodedFile], plan: Plan, limits: FileLimits, settings: FittingSettings) -> Synopsis:
+    """Return the sum of `files`, the first of which was fitted under `plan`.
 
-    def decode_file(file: EncodedFile) -> Synopsis:
-        synopsis = file.decode_synopsis()
-        value_count = 2 * MAX_GRID_VALUE_COUNT * synopsis.row_count / max(row_count, 1)
-        return reduce_synopsis(synopsis, FileLimits(limits.level, max(value_count, limits.value_count / 8)), settings)
+    Files may share their buckets, so the partial sum is reduced instead of each, once a batch of them may have
+    doubled it.
+    """
+    pending, totals = deque(files), list[Synopsis]()
 
-    return merge_synopses(map(decode_file, files), plan.stratum_sets)
+    def decode_batch() -> Iterator[Synopsis]:
+        value_count = 0
+        if totals:
+            yield reduce_synopsis(totals.pop(), FileLimits(limits.level, MAX_GRID_VALUE_COUNT), settings)
+        while pending and value_count < MAX_GRID_VALUE_COUNT / 2:
+            synopsis = thin_sample(pending.popleft().decode_synopsis(), limits.level)
+            value_count += count_reducible_values(synopsis)
+            yield synopsis
+
+    while pending:
+        totals.append(merge_synopses(decode_batch(), plan.stratum_sets))
+    return totals[0]
 
 
 def subtract_rows(

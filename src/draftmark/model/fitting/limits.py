@@ -16,6 +16,8 @@ from draftmark.schema import TableSchema
 # A merger holds about three decoded copies of a file, with up to 8 bytes a value.
 MAX_SAMPLE_VALUE_COUNT = 32_000_000
 MAX_GRID_VALUE_COUNT = 24_000_000
+# A file may have this share of a limited table's grid values, since small files are added, and share their buckets.
+_MIN_GRID_SHARE = 1 / 12
 
 
 class FileLimits(msgspec.Struct, frozen=True):
@@ -35,6 +37,10 @@ def scale_settings(
     return replace(settings, **{name: scale * getattr(settings, name) for name in names})
 
 
+def _count_sampled_columns(schema: TableSchema, shared: SharedPlan) -> int:
+    return max(len(schema.columns) - len(shared.plan.omitted_columns), 1)
+
+
 def choose_file_limits(
     schema: TableSchema,
     shared: SharedPlan,
@@ -46,12 +52,12 @@ def choose_file_limits(
     """Return the limits of a file with `row_count` rows. `max_bytes` is the limit of all files of the table."""
     table_row_count = max(table_row_count, row_count)
     scaled = scale_settings(schema, table_row_count, max_bytes, settings)
-    max_rate = MAX_SAMPLE_VALUE_COUNT / (len(schema.columns) * max(row_count, 1))
+    max_rate = MAX_SAMPLE_VALUE_COUNT / (_count_sampled_columns(schema, shared) * max(row_count, 1))
     level = max(
         policy.choose_sample_level(schema, shared, table_row_count, scaled),
         choose_level(shared.plan.size_function.code_shares, max_rate),
     )
-    budget = policy.choose_settled_budget(schema, row_count, scaled)
+    budget = policy.choose_settled_budget(schema, max(row_count, int(_MIN_GRID_SHARE * table_row_count)), scaled)
     value_count = math.inf if scaled is settings else budget.value_count
     return FileLimits(level, min(value_count, MAX_GRID_VALUE_COUNT))
 
@@ -62,11 +68,16 @@ def compute_max_row_count(
     """Return the most rows of a file that has the table's sampling rate."""
     level = policy.choose_sample_level(schema, shared, table_row_count, settings)
     rate = compute_expected_count(shared.plan.size_function.code_shares, level)
-    return int(MAX_SAMPLE_VALUE_COUNT / (len(schema.columns) * rate))
+    return int(MAX_SAMPLE_VALUE_COUNT / (_count_sampled_columns(schema, shared) * rate))
+
+
+def count_reducible_values(synopsis: Synopsis) -> int:
+    """Return the values of the grids beyond one entry a stratum."""
+    tiers = (tier for stratum_set in synopsis.stratum_sets for tier in stratum_set.tiers)
+    return sum(tier.totals.values[1:].size + (tier.bins.values.size if tier.bins else 0) for tier in tiers)
 
 
 def reduce_synopsis(synopsis: Synopsis, limits: FileLimits, settings: FittingSettings) -> Synopsis:
     synopsis = thin_sample(synopsis, limits.level)
-    tiers = (tier for stratum_set in synopsis.stratum_sets for tier in stratum_set.tiers)
-    value_count = sum(tier.totals.values[1:].size + (tier.bins.values.size if tier.bins else 0) for tier in tiers)
-    return coarsen_grids(synopsis, limits.value_count, settings) if value_count > limits.value_count else synopsis
+    is_large = count_reducible_values(synopsis) > limits.value_count
+    return coarsen_grids(synopsis, limits.value_count, settings) if is_large else synopsis

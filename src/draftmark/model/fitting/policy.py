@@ -22,6 +22,7 @@ from draftmark.schema import TableSchema
 
 _MAX_OUTSIDE_SHARE = 0.1
 _MIN_GRID_VALUE_BYTES = 1.2
+_MAX_WINDOW_COUNT = 48  # With more, consecutive windows share their buckets, and their sum has the values of one.
 
 
 def create_shared_plan(
@@ -103,10 +104,13 @@ def choose_streaming_budget(
 ) -> Budget:
     """Return the budget of a plan for the rows that follow the table's first `row_count`."""
     growth = max(settings.plan_growth_factor - 1, window_row_count / row_count)
-    window_count, raw_bytes = growth * row_count / window_row_count, schema.raw_row_bytes * window_row_count
+    window_count = min(growth * row_count / window_row_count, _MAX_WINDOW_COUNT)
     value_count = min(
-        settings.grid_share * raw_bytes / settings.file_value_bytes,
-        settings.report_share * raw_bytes / (reporter_count * settings.report_value_bytes),
+        settings.grid_share * schema.raw_row_bytes * (growth * row_count / window_count) / settings.file_value_bytes,
+        settings.report_share
+        * schema.raw_row_bytes
+        * window_row_count
+        / (reporter_count * settings.report_value_bytes),
         settings.max_value_count / window_count,
     )
     # Listing a pair for every reporter pays if each of them would otherwise name it at least once.

@@ -42,7 +42,7 @@ def warm_up_fitting() -> None:
     reports = [fit_report(schema, shared, report_format, [part], 2, settings) for part in (rows[:100], rows[100:])]
     window = files.attach_deltas(add_reports(None, reports, shared, report_format, settings), [delta], shared, 4)
     file = files.EncodedFile(files.encode_file(window, shared, False, 3, settings), shared)
-    total = files.add_files([file, file], shared.plan, 2 * _ROW_COUNT, FileLimits(5, np.inf), settings)
+    total = files.add_files([file, file], shared.plan, FileLimits(5, np.inf), settings)
     deleted = add_reports(None, reports[:1], shared, report_format, settings)
     remaining = files.subtract_rows(total, deleted, shared.plan, lambda sampled: np.zeros(len(sampled), np.bool_))
     assert remaining is not None
