@@ -28,7 +28,7 @@ def insert_rows(session, table, is_inserted):
 
 def create_table(session, is_inserted):
     columns = "t TIMESTAMP, lane TEXT, kind TEXT, x BIGINT, y BIGINT"
-    table = session.create_table(columns, "time_column = 't', group_columns = 'lane,kind'")
+    table = session.create_table(columns, "time_column = 't', group_columns = 'lane'")
     insert_rows(session, table, is_inserted)
     session.run_query(f"OPTIMIZE TABLE {table}")
     return table

@@ -89,7 +89,7 @@ def list_controls(schema: TableSchema, aggregation: Aggregation) -> Iterator[Con
     has_time = schema.time_column in names.union(*(collect_columns(each.filter) for each in aggregation.measures))
     texts = {name for name in names if schema.get_column(name).storage_type is StorageType.TEXT}
     categories = texts | names.intersection(schema.group_columns)
-    if (len(categories) == 1 and has_time) or (len(categories) == 2 and categories.issubset(schema.group_columns)):
+    if len(categories) == 2 or (len(categories) == 1 and has_time):
         yield LearnedSet(tuple(sorted(categories)))
 
 

@@ -31,7 +31,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.heap import trim_heap
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.files import EncodedFile
-from draftmark.model.fitting.learned_controls import LearnedSet
+from draftmark.model.fitting.learned_controls import list_set_columns
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
 from draftmark.model.fitting.merging import attach_sample, merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
@@ -327,23 +327,21 @@ class ModelBuilder:
     async def _build_plan(self, request: BuildModelRequest, job: BuildPlan) -> Built:
         schema, collector, lock = request.fitted_schema, self._create_collector(request), asyncio.Lock()
         previous = (await self._plans.load_plan(schema, job.previous_plan)).plan if job.previous_plan else None
-        pilot = await self._compute(request, pilots.Pilot, schema, SETTINGS)
+        settings = msgspec.structs.replace(SETTINGS, learned_sets=list_set_columns(request.learned_controls))
+        pilot = await self._compute(request, pilots.Pilot, schema, settings)
 
         async def accept_report(content: bytes) -> None:
             async with lock:
                 await self._compute(request, pilot.add_report, content)
 
         timer = StageTimer(logger, "plan")
-        await collector.collect_reports(PilotTask(request.row_count), accept_report)
+        await collector.collect_reports(PilotTask(request.row_count, settings.learned_sets), accept_report)
         timer.end_stage("reports")
         window_count = max(job.window_count, 1) if job.is_settled else 0
         reporter_count = len(collector.plan_groups(request.row_count // (window_count or SETTINGS.window_divisor)))
         host_count = self._context.topology.count_hosts()
-        learned_sets = tuple(each.columns for each in request.learned_controls if isinstance(each, LearnedSet))
-        scope = pilots.PlanScope(
-            request.table_row_count, host_count, max(reporter_count, 1), window_count, learned_sets
-        )
-        settings = scale_settings(schema, request.table_row_count, request.max_bytes, SETTINGS)
+        scope = pilots.PlanScope(request.table_row_count, host_count, max(reporter_count, 1), window_count)
+        settings = scale_settings(schema, request.table_row_count, request.max_bytes, settings)
         content, *row_counts = await self._compute(request, pilots.create_plan_file, pilot, scope, previous, settings)
         timer.log_stages("file", rows=request.row_count)
         return content, BuildResult(_NO_FILE, window_row_count=row_counts[0], max_window_row_count=row_counts[1])

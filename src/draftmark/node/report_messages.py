@@ -18,6 +18,7 @@ class FitTask(msgspec.Struct, frozen=True, tag=True):
 
 class PilotTask(msgspec.Struct, frozen=True, tag=True):
     row_count: int  # Of all reports of the job.
+    learned_sets: tuple[tuple[str, ...], ...] = ()  # See `FittingSettings`.
 
 
 ReportTask = FitTask | PilotTask

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.model_messages import CountRowsRequest, ShardRows, TimeLimits, TrainingQueue
@@ -189,7 +190,8 @@ class ShardTrainer:
             shared = await self._plans.load_plan(schema, task.plan)
             fit = functools.partial(fit_report, schema, shared, task.report_format, seed=seed, settings=SETTINGS)
         else:
-            fit = functools.partial(draw_pilot_report, schema, task.row_count, seed=seed, settings=SETTINGS)
+            settings = replace(SETTINGS, learned_sets=task.learned_sets)
+            fit = functools.partial(draw_pilot_report, schema, task.row_count, seed=seed, settings=settings)
         return (lambda chunks: fit(add_learned_values(measures, chunks))) if measures else fit
 
     async def _read_source(self, source: RowSource, deletion_count: int | None, pipe: RowPipe) -> None:

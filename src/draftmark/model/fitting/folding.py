@@ -114,7 +114,7 @@ class _RowFolder:
                 if (name,) not in builder.sets and is_long and name in self._sample_names:
                     self._sample_names.remove(name)
                 if is_long or len(dictionary.values) > self._plan.max_category_value_count:
-                    builder.sets.pop((name,), None)
+                    builder.sets = {columns: each for columns, each in builder.sets.items() if name not in columns}
             if (name,) in builder.sets or name in builder.edges:
                 codes[name] = dictionary.encode_values(arrays[name], can_append=(name,) in builder.sets)
         return codes

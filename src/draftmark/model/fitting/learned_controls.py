@@ -58,6 +58,10 @@ def list_measures(controls: Iterable[Control]) -> tuple[LearnedMeasure, ...]:
     return tuple([each for each in controls if isinstance(each, LearnedMeasure)])
 
 
+def list_set_columns(controls: Iterable[Control]) -> tuple[tuple[str, ...], ...]:
+    return tuple([each.columns for each in controls if isinstance(each, LearnedSet)])
+
+
 def add_learned_columns(schema: TableSchema, measures: Sequence[LearnedMeasure]) -> TableSchema:
     """They come first, so that ADD COLUMN still only appends. The result must never reach the storage."""
     if not measures:

@@ -41,7 +41,6 @@ class PlanScope(NamedTuple):
     host_count: int
     reporter_count: int
     settled_window_count: int = 0  # 0 for a streaming plan.
-    learned_sets: tuple[tuple[str, ...], ...] = ()  # See `Budget`.
 
 
 class PlanFile(NamedTuple):
@@ -143,7 +142,6 @@ def create_plan_file(pilot: Pilot, scope: PlanScope, previous: Plan | None, sett
         budget = budget._replace(
             duration=budget.duration * table_row_count / max(counts.row_count, 1),
             min_known_row_count=budget.min_known_row_count * counts.row_count / table_row_count,
-            learned_sets=scope.learned_sets,
         )
         shared = policy.create_shared_plan(counting_plan, rows, counts, budget, 2 * table_row_count, settings)
         if len(rows):
@@ -168,6 +166,4 @@ def _choose_settled_budget(schema: TableSchema, row_count: int, scope: PlanScope
     if not is_full:
         report_bytes = settings.report_share * schema.raw_row_bytes * row_count / window_count
         value_count = min(value_count, report_bytes / (scope.reporter_count * settings.report_value_bytes))
-    return budget._replace(
-        value_count=value_count, window_count=window_count, has_all_extremes=is_full, learned_sets=scope.learned_sets
-    )
+    return budget._replace(value_count=value_count, window_count=window_count, has_all_extremes=is_full)

@@ -74,7 +74,7 @@ def create_counting_plan(
     )
     pairs = [
         pair
-        for pair in list(combinations(schema.group_columns, 2))[:_MAX_PAIR_SET_COUNT]
+        for pair in _list_pairs(schema, roles.stratified, settings)
         if 2 * _count_single_pairs(*(codes[name] for name in pair)) <= max(len(pilot), settings.max_pair_count // 5)
     ]
     sets = [SetPlan(columns, (), Resolution()) for columns in [(), *((name,) for name in roles.stratified), *pairs]]
@@ -86,6 +86,13 @@ def create_counting_plan(
     time_axis = create_time_axis(np.zeros((0, 2), np.int64), MAX_WIDTH, 0)
     limits = 2 * settings.max_category_value_count, 2 * settings.max_pair_count
     return Plan(structure, dictionaries, moments, size_function, time_axis, tuple(sets), roles.omitted, *limits)
+
+
+def _list_pairs(schema: TableSchema, stratified: tuple[str, ...], settings: FittingSettings) -> list[tuple[str, str]]:
+    """`stratified` starts with the group columns."""
+    pairs = list(combinations(schema.group_columns, 2))[:_MAX_PAIR_SET_COUNT]
+    learned = [each for each in combinations(stratified, 2) if tuple(sorted(each)) in settings.learned_sets]
+    return list(dict.fromkeys([*pairs, *learned]))
 
 
 def _count_single_pairs(first_codes: np.ndarray, second_codes: np.ndarray) -> int:

@@ -35,7 +35,6 @@ class Budget(NamedTuple):
     has_all_extremes: bool = True
     min_known_row_count: float = 0  # A plan does not list smaller pairs.
     window_row_count: int = 0  # 0 for a settled table.
-    learned_sets: tuple[tuple[str, ...], ...] = ()  # The sorted columns of each.
 
 
 def count_strata(stratum_set: StratumSet) -> StratumCounts:
@@ -66,7 +65,7 @@ class ResolutionLadder:
     def _choose_learned_widths(self, sets: list[StratumCounts]) -> float:
         """Give all strata of each learned set sums, in the finest buckets that fit. Return their value count."""
         budget, used_count = self._budget, 0.0
-        learned = [each for each in sets if tuple(sorted(each.columns)) in budget.learned_sets]
+        learned = [each for each in sets if tuple(sorted(each.columns)) in self._settings.learned_sets]
         min_width = min(choose_width(budget.duration, _LEARNED_BUCKET_COUNT), 24 * HOUR)
         for index, counts in enumerate(sorted(learned, key=lambda each: len(each.row_counts))):
             max_count = (_MAX_LEARNED_SHARE * budget.value_count - used_count) / (len(learned) - index)

@@ -13,6 +13,7 @@ class FittingSettings(msgspec.Struct, frozen=True):
     max_category_value_count: int = 65_536
     max_binned_value_count: int = 1000  # A category with more values gets no bins.
     max_pair_count: int = 500_000
+    learned_sets: tuple[tuple[str, ...], ...] = ()  # The columns of each `LearnedSet` of one table.
 
     # Shares of the raw bytes.
     file_share: float = 0.0385  # A settled file also has one entry for each stratum, which this does not count.
