@@ -29,8 +29,9 @@ def explain_estimates(
     if substituted.predicate != aggregation.predicate:
         lines.append("A learned measure decides a part of the filter")
     learned = [each.control for each in view.get_learned_controls(schema)]
+    fitted_sets = {tuple(sorted(columns)) for model in model_set.models for columns in model.stratum_sets}
     for control in list_controls(schema, aggregation):
-        if isinstance(control, LearnedSet) and control in learned:
+        if isinstance(control, LearnedSet) and control in learned and control.columns in fitted_sets:
             lines.append(
                 f"Learned set: {' and '.join(schema.get_column(each).public_name for each in control.columns)}"
             )

@@ -30,6 +30,7 @@ from draftmark.table_sizes import compact_dictionary
 _MAX_PILOT_VALUE_COUNT = 10_000_000
 _MAX_KNOWN_VALUE_COUNT = 1 << 17  # Of one dictionary. Further values are new strata in every synopsis.
 _MAX_PAIR_SET_COUNT = 6
+_MAX_LEARNED_PAIR_COUNT = 16_384  # In the pilot. Every report has an entry for each pair, outside the budget.
 _MAX_LEARNED_DELTA_STRATUM_COUNT = 512  # The deltas of a larger learned set have no time buckets.
 _PILOT_SALT = 0x70696C6F74 << 24
 
@@ -72,11 +73,7 @@ def create_counting_plan(
         *(Moment("sum", name) for name in roles.measures),
         *(Moment("nulls", name) for name in roles.measures if arrays[name].null_count),
     )
-    pairs = [
-        pair
-        for pair in _list_pairs(schema, roles.stratified, settings)
-        if 2 * _count_single_pairs(*(codes[name] for name in pair)) <= max(len(pilot), settings.max_pair_count // 5)
-    ]
+    pairs = _choose_pairs(schema, {name: codes[name] for name in roles.stratified}, len(pilot), settings)
     sets = [SetPlan(columns, (), Resolution()) for columns in [(), *((name,) for name in roles.stratified), *pairs]]
     # Learned measures come first. They do not affect the draw, so no user's literals change the sample of others.
     stored_names = tuple(name for name in roles.measures if not name.startswith(LEARNED_NAME_PREFIX))
@@ -88,15 +85,20 @@ def create_counting_plan(
     return Plan(structure, dictionaries, moments, size_function, time_axis, tuple(sets), roles.omitted, *limits)
 
 
-def _list_pairs(schema: TableSchema, stratified: tuple[str, ...], settings: FittingSettings) -> list[tuple[str, str]]:
-    """`stratified` starts with the group columns."""
+def _choose_pairs(
+    schema: TableSchema, codes: dict[str, np.ndarray], row_count: int, settings: FittingSettings
+) -> list[tuple[str, str]]:
+    """`codes` has the pilot's rows of each category with a stratum set, the group columns first."""
+
+    def count_rows(pair: tuple[str, str]) -> np.ndarray:
+        return np.unique(codes[pair[0]] << 32 | codes[pair[1]], return_counts=True)[1]
+
     pairs = list(combinations(schema.group_columns, 2))[:_MAX_PAIR_SET_COUNT]
-    learned = [each for each in combinations(stratified, 2) if tuple(sorted(each)) in settings.learned_sets]
-    return list(dict.fromkeys([*pairs, *learned]))
-
-
-def _count_single_pairs(first_codes: np.ndarray, second_codes: np.ndarray) -> int:
-    return int(np.sum(np.unique(first_codes << 32 | second_codes, return_counts=True)[1] == 1))
+    pairs = [
+        each for each in pairs if 2 * np.sum(count_rows(each) == 1) <= max(row_count, settings.max_pair_count // 5)
+    ]
+    learned = [each for each in combinations(codes, 2) if tuple(sorted(each)) in settings.learned_sets]
+    return pairs + [each for each in learned if each not in pairs and len(count_rows(each)) <= _MAX_LEARNED_PAIR_COUNT]
 
 
 def create_plan(

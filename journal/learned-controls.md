@@ -1,0 +1,60 @@
+# Learned controls
+
+## The problem
+
+Of an analyst's 27 statements on 12M shipment events (`benchmarks.repeated_queries week`), 13 met 2% from settled models and 9 under ingest.
+
+| Cause of a miss under ingest | Statements | Typical half-width |
+|---|---|---|
+| Deltas have no time buckets by stratum, and late rows spread over many days | 5 | 2 to 100% in the newest cell |
+| A pair of group columns has buckets of about two weeks | 1 | 3% |
+| Both, and a rate under `CASE` or `FILTER` that only bins or the sample decide | 4 | 5% |
+| Three categories, joined or not | 4 | 2 to 200% |
+| An identifier with 60,000 values | 3 | 2 to 20% |
+| Percentiles and histograms | 2 | 2 to 24% |
+
+The first guess was that expressions are the main cause. They decide only four statements, and each of those also needs finer time buckets.
+
+## The roofline
+
+A cell whose strata, time buckets and sum are all in a grid is exact. Days for 200 pairs and 14 moments take 80,000 values, of a budget of 6M.
+Bins for them would take 17M. So a learned set gets only totals, and a condition with a fixed literal becomes a moment.
+
+## Where a measure lives
+
+| Option | Verdict |
+|---|---|
+| A hidden generated column in the catalog | Column indices are never reused, and reach clients, batch digests, segments and backups. Each learned measure would use one up for good. |
+| In the view, and computed by the fitter | Chosen. Storage, scans and backups never see it. |
+| Replace the expression in the planner, as for generated columns | A plan can outlive its view, and refinement would scan a column that no shard knows. |
+| Replace it in the `Aggregation`, just before the estimator | Chosen. Refinement and audits check it against the original expression. |
+| Move the constant part of `WHERE` into the measure | Not built. The week would need 12 to 16 measures, and no other literal gains. |
+| New rows gain it at once | Not built. Sums of files, plans and runs assume that columns only append. A successor keeps that true, at the cost of one retraining. |
+
+A value is NULL outside its filter, so `COUNT`, `SUM` and `AVG` each map to the same function of one column.
+
+## Undefined rows
+
+A second column is 0 in each row of a chunk that evaluated without an error, and otherwise 1. A measure is read only if every synopsis counts
+all its rows there, with a maximum of 0. A count of undefined rows would not do: a `DELETE` reads other chunks than the fit did, so it could
+subtract the count to zero. A maximum never falls. A sum of files with different measures would also fail this test, instead of counting NULLs.
+
+## Privacy
+
+`EXPLAIN`, and even a narrow interval, would confirm a guess of another user's literal. So a measure lists its users, the result cache's key
+includes them, and learned measures have no weight in the sample's draw. The status has only counts. Those still show whether a user's own
+measure was new.
+
+## Cost
+
+A query appends one tuple to a queue of 32, which a task turns into demands each second.
+
+The budget of background retraining is for the cluster, not for each node. Per node, 1,000 nodes would exceed the ingest rate, and retrain a
+minute after any dashboard appears. That has not been run at scale.
+
+## Failures
+
+- The first version gained nothing under ingest (33% before and after), though 59% when settled. A retrained table had no plan for new rows, so its first
+  deltas had the initial plan, and their sum with later ones lost the buckets. A successor now waits for that plan.
+- Three measures lowered the sampling rate from 18.6 to 12.6%, through the limit on a file's sampled values. Samples now omit the markers.
+- A cache of column names by definition was removed: the bounds 1 and 1.0 are equal keys with different digests, so two hosts could disagree.
