@@ -48,3 +48,37 @@ The first design for `DELETE` refused inserts until it took effect. `$deletion` 
 
 Memory is one tick's keys, and 16 MB of flags for each scan. Not done: an index by time across segments. Without it, a lookup reads the row groups of late
 rows in every segment whose times span it.
+
+## CPU
+
+`python -m benchmarks.primary_keys --nodes 3 --rows 7500000 --rate 187500`, which gives a shard the rate of 2M rows/s on 32. The nodes, the gateway and the
+producer shared three cores of a Sapphire Rapids host whose load was 30 to 45. The runs alternated.
+
+| Age of a repeated event | µs a row with a key | Without | Ratios | Half-width of a filtered sum, % |
+|---|---|---|---|---|
+| Any, seed 32 | 4.55, 5.24, 6.31 | 3.63, 3.25, 3.33 | 1.25, 1.61, 1.89 | 0.73 to 0.84, against 0.40 to 0.47 |
+| Up to 1M rows, seed 33 | 6.21, 5.64, 7.38 | 4.46, 3.54, 5.86 | 1.39, 1.59, 1.26 | 0.60 to 0.66, against 0.40 to 0.45 |
+
+The target of 1.5 is missed in three of six pairs, and the 32-node run was not made. An exact query took 1.0 to 3.7 times as long.
+
+**Roofline.** A new row needs three columns decoded, a hash and a sort: about 0.1 µs. On one shard, resolving a tick took 1.2 µs a row for recent
+corrections and 2.3 for those of any age. Almost half of it decodes the unflushed blocks again in every tick, and whole, to copy a few rows of each.
+The untried lead is to keep each block's times and key hashes decoded, and to decode only selected rows.
+
+| Change | Any age, µs a row | Recent |
+|---|---|---|
+| Arrow's `is_in` for each chunk | 2.58 | 1.23 |
+| A Bloom filter and a binary search, timed under the profiler | 2.28 | 1.24 |
+
+## Faults, and what an independent test found
+
+Four nodes and two gateways took 5.4M rows through nine kills and pauses. Of 7,728 cells at their watermarks, no exact one was wrong, and 77 of 2,870 intervals missed.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A lower version of an expired key was dropped. | The shard learns of an expiry a minute after the view. | A write carries the view's `retained_tick`. |
+| So was one of a key whose `DELETE` had timed out. | Its tombstone waited behind a fold. | The writing gateway delivers pending tombstones first. |
+| An `INSERT` resumed an attempt whose row was replaced since, and stored nothing. | The takeover assumes that rows only accumulate. | A keyed table has no takeover. |
+| An integer sum above 2⁶² was rounded, and called exact. | The tolerance of floats applied. | It always gets the width of its rounding. |
+| A join was refused for a lookup table's size. | Replaced rows counted in the choice of the main table. | They no longer do. |
+| Random text keys without a time make a bulk load quadratic, and delay every table's watermark. | Every segment spans all keys, so each tick reads the whole column. | Open. It needs segments that partition the keys, or a filter for each. |
