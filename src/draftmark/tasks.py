@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from contextlib import ExitStack, asynccontextmanager
 from typing import Any, TypeVar
 
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +62,21 @@ async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -
         return await asyncio.shield(results)
     finally:
         await cancel_tasks(tasks)
+
+
+async def wait_for_first_success(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> ResultT:
+    """Return the first result and cancel the other coroutines. If each raises a DraftmarkError, raise the last."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    failure = DraftmarkError(ErrorCode.UNAVAILABLE, "there is no process to call")
+    try:
+        for task in asyncio.as_completed(tasks):
+            try:
+                return await task
+            except DraftmarkError as error:
+                failure = error
+    finally:
+        await cancel_tasks(tasks)
+    raise failure
 
 
 async def gather_bounded(coroutines: Iterable[Coroutine[Any, Any, ResultT]], max_running_count: int) -> list[ResultT]:

@@ -7,12 +7,7 @@ from collections import namedtuple
 import msgspec
 import pytest
 
-from draftmark.controller.view import VIEW_KEY, ViewRecord, encode_view
 from draftmark.coordinator import etcd_inspector
-from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.floor_reader import FloorReader
-from draftmark.gateway.shared_read import SharedRead
-from draftmark.storage.model_files import FileReference
 from tests.coordinator.test_server_faults import write_with_retries
 
 
@@ -60,28 +55,6 @@ def test_leader_that_is_cut_from_a_member_is_replaced_by_the_third(etcd, monkeyp
 
     monkeypatch.setattr(etcd_inspector, "_parse_sample", cut_first_leader)
     asyncio.run(inspect_until(etcd, lambda _: cut_ids and leader_ids[-1] not in cut_ids))
-
-
-@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="requests to etcd take no detour")
-def test_gateway_that_shares_a_members_cut_confirms_a_view_before_the_leader_moves(etcd, monkeypatch):
-    async def scenario():
-        async with etcd.connect() as coordinator:
-            for tick in (1, 2):
-                await write_with_retries(coordinator, VIEW_KEY, encode_view(ViewRecord(tick, FileReference("", 0, ()))))
-            revision = (await coordinator.read_entry(VIEW_KEY)).revision
-            send_request, (cut_member, stale_member, _) = coordinator._pool.send_request, coordinator._pool.members
-
-            async def send_across_cut(member, path, body, needs_leader):
-                if member is cut_member:
-                    raise DraftmarkError(ErrorCode.UNAVAILABLE, "the link is cut")
-                if member is stale_member and path.endswith("range"):
-                    body = msgspec.json.encode(msgspec.json.decode(body) | {"revision": revision - 1})
-                return await send_request(member, path, body, needs_leader)
-
-            monkeypatch.setattr(coordinator._pool, "send_request", send_across_cut)
-            await FloorReader(coordinator, lambda entry: None, SharedRead()).confirm_view(2, revision)
-
-    asyncio.run(scenario())
 
 
 class FakePool:

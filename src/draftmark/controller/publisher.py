@@ -58,6 +58,8 @@ logger = logging.getLogger(__name__)
 PREFETCH_TIMEOUT_S = 2.0
 _RETRY_DELAY_S = 0.25
 _MAX_ISSUE_DURATION_S = 2.0
+# With the coordinator, before a view is copied. One that is copied but not published ends the witnesses' leases.
+_MAX_CONTACT_AGE_S = 0.1
 # Rebuilding the manifest needs every shard, so the three nodes of one shard must not hold all its copies.
 _MANIFEST_COPY_COUNT = 4
 
@@ -380,7 +382,7 @@ class Publisher:
             while not self._is_prefetched(staged[1].digest) and time.monotonic() < deadline_s:
                 await self._demand_changed.wait(0.1)
             timer.end_stage("prefetch")
-        if VIEW_KEY not in self._revisions:
+        if VIEW_KEY not in self._revisions or time.monotonic() - self._issued_at_s > _MAX_CONTACT_AGE_S:
             await self._read_view_record()
         if self._view_record is None:
             await self._require_awaited_shards(manifest)
@@ -391,6 +393,7 @@ class Publisher:
         record = ViewRecord(tick, staged[1])
         await self._copy_view(encode_view(record), tick, manifest)
         self._copied = staged
+        record = msgspec.structs.replace(record, witness_ids=self._context.copies.list_holders())
         awaited_interval_s = self._cadence.compute_awaited_interval_s(len(self._context.topology.shards))
         if self._lease_policy.may_grant_lease(awaited_interval_s, time.monotonic()):
             record = msgspec.structs.replace(record, lease="granted")
@@ -409,7 +412,8 @@ class Publisher:
         copies, topology = self._context.copies, self._context.topology
         revision = await self._records.store_recovery_view(view)
         revision = max([revision, *(topology.get_revision(get_table_key(name)) for name in topology.tables)])
-        omitted_ids = await copies.copy_view(view, revision, lambda: self._suspects.unreachable_ids)
+        witness_ids = self._view_record.witness_ids if self._view_record else ()
+        omitted_ids = await copies.copy_view(view, revision, lambda: self._suspects.unreachable_ids, witness_ids)
         if not omitted_ids or self._published is None:
             return
         previous = self._published[0]

@@ -369,6 +369,7 @@ class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     tick: int  # The watermark. It increases with every publication.
     manifest: FileReference
     lease: Literal["none", "granted", "revoked"] = "none"  # See view_lease.py.
+    witness_ids: tuple[str, ...] = ()  # Of nodes; see coordinator/witnesses.py.
 
 
 def join_ranges(models: Sequence[ModelRecord]) -> RowRange:

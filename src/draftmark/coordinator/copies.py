@@ -16,7 +16,7 @@ from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
 from draftmark.rpc.method import RequestT, ResponseT
-from draftmark.tasks import cancel_tasks, wait_for_result
+from draftmark.tasks import cancel_tasks, wait_for_first_success, wait_for_result
 
 logger = logging.getLogger(__name__)
 
@@ -160,10 +160,17 @@ class CopyClient:
             await cancel_tasks(tasks)
         return sorted(domains.keys() - evidence.keys())
 
+    def list_holders(self) -> tuple[str, ...]:
+        return tuple(_rank_holders(self._topology))
+
     async def copy_view(
-        self, view: bytes, revision: int, get_unreachable_ids: Callable[[], set[str]] = set
+        self,
+        view: bytes,
+        revision: int,
+        get_unreachable_ids: Callable[[], set[str]] = set,
+        witness_ids: Collection[str] = (),
     ) -> set[str]:
-        """Store `view` and the records up to `revision`, on which it depends.
+        """Store `view`, also on one of `witness_ids`, and the records up to `revision`, on which it depends.
 
         While too few failure domains are reachable, only the view is stored, in all of them, so that answers continue.
         The result then has the nodes of the other domains.
@@ -172,10 +179,25 @@ class CopyClient:
         if _count_reachable_domains(holders, get_unreachable_ids()) >= compute_copy_count(holders):
             await self.wait_for_copies(revision)
         stored = await self._call_nodes(COPY_VIEW, (self._incarnation, view), get_unreachable_ids)
+        if not stored or not {*holders, *_rank_holders(self._topology)}.issubset(witness_ids):
+            await self._copy_to_witness(view, witness_ids)
         if len(stored) >= compute_copy_count(holders):
             return set()
         domains = assign_failure_domains(self._topology.nodes.values())
         return {node_id for node_id, domain in domains.items() if domain not in stored}
+
+    async def _copy_to_witness(self, view: bytes, witness_ids: Collection[str]) -> None:
+        """Draining every witness waives the copy."""
+        nodes = [node for node in map(self._topology.nodes.get, witness_ids) if node and not node.is_draining]
+        request = (self._incarnation, view)
+        try:
+            if nodes:
+                await wait_for_first_success(
+                    self._rpc_client.call(node.address, COPY_VIEW, request, _TIMEOUT_S) for node in nodes
+                )
+        except DraftmarkError as error:
+            message = f"the next view needs one of {', '.join(node.node_id for node in nodes)}; start one, or drain all"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}: {error}") from None
 
     async def _update_copies(self, min_revision: int) -> None:
         revisions = await self._call_nodes(UPDATE_COPY, (self._incarnation, min_revision))

@@ -4,6 +4,8 @@ import asyncio
 import math
 import time
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.shared_read import SharedRead
@@ -171,6 +173,15 @@ class BacklogEntry:
     def release(self) -> None:
         self._admission.remove_entry(self)
 
+    @contextmanager
+    def suspend(self) -> Iterator[None]:
+        """Leave the backlog during the block. Unless that raises, enter it again, or raise OVERLOADED."""
+        is_exact = self._admission.remove_entry(self)
+        yield
+        if is_exact is not None:
+            self.overdue_time = time.monotonic() + self._max_wait_s
+            self._admission.add_entry(self, is_exact)
+
     def __enter__(self) -> "BacklogEntry":
         return self
 
@@ -220,6 +231,11 @@ class QueryAdmission:
                 self._view_read.shared_at_s = now
             if pending_count > self._exact_count or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
                 self._overlap_times.append(now)
+        self.add_entry(entry := BacklogEntry(self, user_name, timeout_s), is_exact)
+        return entry
+
+    def add_entry(self, entry: BacklogEntry, is_exact: bool) -> None:
+        user_name, pending_count = entry.user_name, len(self._entries)
         user_count, capacity = self._user_counts.get(user_name, 0), min(self._capacity, self._overload_capacity)
         # Under overload, the user with the most entries cannot exclude the others.
         if pending_count >= capacity and (
@@ -230,19 +246,20 @@ class QueryAdmission:
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
         self._user_counts[user_name] = user_count + 1
         self._sample_query_count += 1
-        self._entries[entry := BacklogEntry(self, user_name, timeout_s)] = is_exact
+        self._entries[entry] = is_exact
         self._exact_count += is_exact
         if not is_exact:
             self._view_read.pending_at_s = entry.arrival_time
-        return entry
 
-    def remove_entry(self, entry: BacklogEntry) -> None:
-        if entry in self._entries:
-            self._exact_count -= self._entries.pop(entry)
+    def remove_entry(self, entry: BacklogEntry) -> bool | None:
+        """Return whether the query's mode is exact, or None if it was not in the backlog."""
+        if (is_exact := self._entries.pop(entry, None)) is not None:
+            self._exact_count -= is_exact
             if self._view_read.pending_at_s == entry.arrival_time:
                 self._view_read.pending_at_s = 0.0
             if user_count := self._user_counts.pop(entry.user_name) - 1:
                 self._user_counts[entry.user_name] = user_count
+        return is_exact
 
     def is_full(self) -> bool:
         """Return whether siblings must keep their queries. Under overload, offloading only keeps a core from idling."""

@@ -101,7 +101,7 @@ class Authenticator:
         return record is None and normalize_user_name(name) not in self._catalog.users
 
     async def _admit_identity(self, identity: Identity, folds_case: bool) -> User:
-        await self._catalog.ensure_lease(MIN_COORDINATOR_TIMEOUT_S)
+        await self._catalog.ensure_lease(MIN_COORDINATOR_TIMEOUT_S, is_read=True)
         if identity.name in self._catalog.users:
             message = f'"{identity.name}" is the name of a user or role of the cluster'
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, message)

@@ -5,6 +5,9 @@ sent a majority read of that key that showed nothing newer. A change returns LEA
 then no gateway uses an older copy. Renewals do not involve the coordinator's leader, so losing one member delays no
 query.
 
+Without a majority, the view's witnesses renew a lease for estimates, since a change reaches their copies before its
+wait begins. That ends MAX_OUTAGE_S after the last majority read.
+
 CREATE TABLE invalidates no copy, because a gateway renews its lease before it reports an unknown table. It still waits
 for the last change that did, which may have freed the name. The value of VERSION_KEY starts with that change's id.
 """
@@ -28,6 +31,7 @@ from draftmark.fair_share import FairExecutor
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, create_decoy_credentials
+from draftmark.gateway.witness_reader import WitnessReader
 from draftmark.query_budget import QueryBudget
 from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_unsupported_error
@@ -36,6 +40,7 @@ from draftmark.sql.views import Relations, ViewDefinition
 USERS_PREFIX = records.USERS_PREFIX
 VERSION_KEY = records.CATALOG_VERSION_KEY
 LEASE_S = 1.0
+MAX_OUTAGE_S = 3600.0  # No user can be revoked during an outage.
 
 _RENEWAL_INTERVAL_S = 0.2
 _RETRY_INTERVAL_S = 0.02
@@ -49,7 +54,14 @@ logger = logging.getLogger(__name__)
 
 
 class Catalog:
-    def __init__(self, coordinator: Coordinator, admin_token: str, shared_read: SharedRead | None = None) -> None:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        admin_token: str,
+        shared_read: SharedRead | None = None,
+        witnesses: WitnessReader | None = None,
+    ) -> None:
+        self._witnesses = witnesses
         self._shared_read = shared_read or SharedRead()
         self._coordinator = coordinator
         self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
@@ -72,10 +84,20 @@ class Catalog:
             start_time = time.monotonic()
             if not self._is_validated_within(_RENEWAL_INTERVAL_S / 2):
                 await self._join_renewal()
+                if self._witnesses and not self._is_validated_within(LEASE_S / 2):
+                    self._witnesses.start_renewal()
             await asyncio.sleep(start_time + _RENEWAL_INTERVAL_S - time.monotonic())
 
     def has_lease(self) -> bool:
         return self._is_validated_within(LEASE_S)
+
+    def has_read_lease(self) -> bool:
+        """Return whether the copy may be used for an estimate."""
+        if self.has_lease():
+            return True
+        if self._witnesses is None or not self._witnesses.has_lease():
+            return False
+        return self._witnesses.catalog_revision <= self._revision and self._is_validated_within(MAX_OUTAGE_S)
 
     def _is_validated_within(self, max_age_s: float) -> bool:
         min_time = time.monotonic() - max_age_s
@@ -85,16 +107,20 @@ class Catalog:
                 self._validated_at = max(self._validated_at, sent_at_s)
         return self._validated_at > min_time
 
-    async def ensure_lease(self, timeout_s: float) -> None:
-        if not self.has_lease():
-            await self.refresh(timeout_s)
+    async def ensure_lease(self, timeout_s: float, is_read: bool = False) -> None:
+        has_lease = self.has_read_lease if is_read else self.has_lease
+        if not has_lease():
+            await self._renew_until(has_lease, timeout_s)
 
     async def refresh(self, timeout_s: float) -> None:
         """Return once the copy holds every change that returned before this call."""
+        await self._renew_until(lambda: False, timeout_s)
+
+    async def _renew_until(self, is_sufficient: Callable[[], bool], timeout_s: float) -> None:
         start_time = time.monotonic()
         try:
             async with asyncio.timeout(timeout_s):
-                while self._validated_at < start_time:
+                while self._validated_at < start_time and not is_sufficient():
                     await self._join_renewal()
         except TimeoutError:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the gateway cannot reach the coordinator") from None
@@ -126,7 +152,7 @@ class Catalog:
         """Without a coordinator quorum, a known user is still found, so that it can read the status and metrics."""
         try:
             if name != ADMIN_USER_NAME:
-                await self.ensure_lease(timeout_s)
+                await self.ensure_lease(timeout_s, is_read=True)
         except DraftmarkError:
             if name not in self.users:
                 raise
@@ -191,6 +217,8 @@ class Catalog:
                     writes = {**create_writes(), VERSION_KEY: value}
                     revision = await self._coordinator.commit_transaction(expected, writes)
                 await self._wait_for_majority(revision)
+                if invalidates_copies:  # A renewal may have seen the change before the witnesses had it.
+                    self._lease_expiry_time = time.monotonic() + LEASE_S
         except TimeoutError:
             message = "the coordinator did not confirm the statement within timeout_ms; it may still take effect"
             raise DraftmarkError(ErrorCode.TIMEOUT, message) from None
@@ -214,9 +242,11 @@ class Catalog:
         return [entry.revision if entry else 0 for entry in entries]
 
     async def _join_renewal(self) -> None:
+        """Return once a renewal has ended, or after _RENEWAL_INTERVAL_S."""
         if self._renewal is None or self._renewal.done():
             self._renewal = asyncio.create_task(self._renew_lease())
-        await asyncio.shield(self._renewal)
+        for renewal in (await asyncio.wait([self._renewal], timeout=_RENEWAL_INTERVAL_S))[0]:
+            renewal.result()
 
     async def _renew_lease(self) -> None:
         send_time = time.monotonic()

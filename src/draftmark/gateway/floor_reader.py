@@ -115,10 +115,9 @@ class FloorReader:
         if (time_s := min((each for _, each, floor, _ in waiters if not floor.done()), default=math.inf)) < math.inf:
             self._schedule_expiry(time_s)
 
-    async def confirm_view(self, tick: int, revision: int) -> None:
-        """Return once a majority of members show the view with `tick` and `revision`, or a later one."""
-        if self.tracker.confirmed_tick < tick:
-            await self._read_majority(revision)
+    async def confirm_view(self, revision: int) -> None:
+        """Return once a majority of members show the view with `revision`, or a later one."""
+        await self._read_majority(revision)
 
     def _poll_shared_read(self) -> None:
         self._next_poll = None

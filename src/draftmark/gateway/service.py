@@ -117,11 +117,12 @@ class GatewayService:
     def __init__(self, context: ProcessContext, shared_reads: SharedReads, load_table: LoadTable | None = None) -> None:
         self.metrics = GatewayMetrics()
         self._context = context
-        self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token, shared_reads.catalog_version)
-        self._authenticator = Authenticator(self._catalog, context.gateway_config)
         self._shard_client = ShardClient(context)
         self._admission = QueryAdmission(shared_reads.view)
         self._view_cache = ViewCache(context, shared_reads.view, self._admission.is_busy)
+        admin_token, witnesses = context.gateway_config.admin_token, self._view_cache.witnesses
+        self._catalog = Catalog(context.coordinator, admin_token, shared_reads.catalog_version, witnesses)
+        self._authenticator = Authenticator(self._catalog, context.gateway_config)
         self._writer = BatchWriter(
             context,
             self._shard_client,
@@ -229,7 +230,7 @@ class GatewayService:
         async def get_plan(schemas: list[TableSchema], plan: SelectPlan) -> SelectPlan:
             return plan
 
-        resolved = await self._resolve_select(select, user, _CATALOG_TIMEOUT_S)
+        resolved = await self._resolve_select(select, user, _CATALOG_TIMEOUT_S, is_read=True)
         return await self._choose_main_table(resolved, request, datetime.now(UTC), get_plan)
 
     def execute_statement(self, request: QueryRequest, user: User) -> Coroutine[Any, Any, QueryResult]:
@@ -288,8 +289,12 @@ class GatewayService:
         is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
         timeout_s = get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0)
         timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
+        is_read = request.mode != "exact"
+        if not (self._catalog.has_read_lease() if is_read else self._catalog.has_lease()):
+            with backlog_entry.suspend():  # A wait for the coordinator is no overload.
+                await self._catalog.ensure_lease(timeout_s, is_read)
         resolved = await self._resolve_select(
-            statement.select if isinstance(statement, Explain) else statement, user, timeout_s
+            statement.select if isinstance(statement, Explain) else statement, user, timeout_s, is_read
         )
         for each in resolved.schemas:
             if each.first_tick:
@@ -503,7 +508,7 @@ class GatewayService:
         return {"ready": True, "impaired_nodes": nodes} if nodes else {"ready": True}
 
     def _find_unready_reason(self, lists_nodes: bool = True) -> str | None:
-        if not self._catalog.has_lease():
+        if not self._catalog.has_read_lease():
             return "the gateway cannot reach a majority of the coordinator"
         return self._health.find_unready_reason(lists_nodes)
 
@@ -515,15 +520,17 @@ class GatewayService:
             "coverage": self._engines.auditor.get_coverage(schema),
         }
 
-    async def _authorize_user(self, user: User, role: Role, timeout_s: float) -> User:
+    async def _authorize_user(self, user: User, role: Role, timeout_s: float, is_read: bool = False) -> User:
         """Check `role` and return the user's current rights, since a connection can outlive a change to them."""
-        await self._catalog.ensure_lease(timeout_s)
+        await self._catalog.ensure_lease(timeout_s, is_read)
         user = self._authenticator.update_rights(user)
         require_role(user, role)
         return user
 
-    async def _resolve_select(self, select: Select, user: User, timeout_s: float) -> ResolvedSelect:
-        user, names = await self._authorize_user(user, "restricted", timeout_s), select.query.table_names
+    async def _resolve_select(
+        self, select: Select, user: User, timeout_s: float, is_read: bool = False
+    ) -> ResolvedSelect:
+        user, names = await self._authorize_user(user, "restricted", timeout_s, is_read), select.query.table_names
         if not all(map(self._catalog.relations.__contains__, names)):  # Creating one invalidates no copy.
             await self._catalog.refresh(timeout_s)
         return resolve_select(self._catalog.relations, select, user)

@@ -24,11 +24,12 @@ from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.gateway.shared_read import SharedRead
 from draftmark.gateway.silence_monitor import SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
+from draftmark.gateway.witness_reader import WitnessReader
 from draftmark.gateway.workload import WorkloadReporter
 from draftmark.replaced_rows import get_replaced_table_id
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
-from draftmark.tasks import Signal, cancel_tasks, restart_on_failure
+from draftmark.tasks import Signal, cancel_tasks, restart_on_failure, wait_for_first_success
 from draftmark.ticks import format_watermark
 
 logger = logging.getLogger(__name__)
@@ -67,6 +68,7 @@ class ViewCache:
         self._context = context
         self._models = ModelCache(context, self._handle_table_load)
         self._floor = FloorReader(context.coordinator, self._observe_entry, shared_read or SharedRead())
+        self.witnesses = WitnessReader(context)
         self._freshness = FreshnessTracker()
         self.issued_tick = 0  # As of the last read.
         self._link = ControllerLink(context, self._create_report, self._handle_response)
@@ -101,6 +103,7 @@ class ViewCache:
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
         await self._floor.close()
+        await self.witnesses.close()
         await self._models.close()
 
     async def acquire_view(self, min_tick: int, timeout_s: float, table_id: str = "") -> ServedView:
@@ -111,7 +114,7 @@ class ViewCache:
         started_at_s = time.monotonic()
         floor_timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
         try:
-            floor_tick = await self._floor.read_floor(floor_timeout_s, is_estimate=bool(table_id))
+            floor_tick = await self._read_floor(floor_timeout_s, is_estimate=bool(table_id))
             while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
                 async with asyncio.timeout(started_at_s + floor_timeout_s - time.monotonic()):
                     await self._view_changed.wait()
@@ -140,6 +143,23 @@ class ViewCache:
             if view.lacks_models(table_id) and not view.is_loading(table_id):
                 view = self.latest_view
         return view.label_table(table_id)
+
+    async def _read_floor(self, timeout_s: float, is_estimate: bool) -> int:
+        if self.witnesses.has_lease():
+            return await asyncio.sleep(0, self._tick)  # Like `read_floor`, it lets admission see the backlog.
+        try:
+            return await self._floor.read_floor(timeout_s, is_estimate)
+        except (DraftmarkError, TimeoutError):
+            if not await self.witnesses.acquire_lease():
+                raise
+            return self._tick
+
+    async def _confirm_view(self, tick: int, revision: int) -> None:
+        if self._floor.tracker.confirmed_tick < tick:
+            await wait_for_first_success(
+                [self._floor.confirm_view(revision), self.witnesses.confirm_through_nodes(revision)]
+            )
+            self._floor.tracker.record_majority([tick])
 
     async def acquire_current_view(self, timeout_s: float) -> ServedView:
         """Return a view that reflects every row acknowledged and every catalog change committed before this call."""
@@ -315,10 +335,10 @@ class ViewCache:
             loaded = await self._load_manifest(record.manifest)
             timeout_s = _TABLE_LOAD_TIMEOUT_S if self._loaded else math.inf
             await self._wait_until(lambda: not loaded.loading_table_ids, timeout_s)
-            await self._floor.confirm_view(record.tick, revision)
+            await self._confirm_view(record.tick, revision)
             for replaced in itertools.takewhile(lambda other: other is not loaded, self._list_manifests()):
                 replaced.is_released = True
-            self._tick, self._loaded = record.tick, loaded
+            self._tick, self._loaded, self.witnesses.view = record.tick, loaded, record
             if loaded.manifest.lagging_shards:
                 self._views = (ServedView(record.tick, "partial", loaded),) * 2
             else:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import sqlite3
+import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
@@ -11,13 +12,21 @@ import msgspec
 import xxhash
 
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
-from draftmark.coordinator.base import INCARNATION_KEY, Entry, Snapshot, require_incarnation, throttle_watch
+from draftmark.coordinator.base import (
+    ABSENT_ENTRY,
+    INCARNATION_KEY,
+    Entry,
+    Snapshot,
+    require_incarnation,
+    throttle_watch,
+)
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.copies import ACCEPT_COORDINATOR, COPY_VIEW, UPDATE_COPY, Evidence
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.incarnations import refuse_coordinator, wait_for_incarnation
 from draftmark.coordinator.inventory import COPY_REVISIONS_PREFIX, ShardRecords
 from draftmark.coordinator.records import (
+    CATALOG_VERSION_KEY,
     REFUSAL_KEY,
     TICK_KEY,
     EpochRecord,
@@ -29,6 +38,7 @@ from draftmark.coordinator.records import (
     get_shard_key,
 )
 from draftmark.coordinator.topology import Topology
+from draftmark.coordinator.witnesses import CONFIRM_VIEW, READ_WITNESS, WITNESS_LEASE_S, WitnessState
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.registration import is_directory_current
@@ -41,6 +51,8 @@ logger = logging.getLogger(__name__)
 NODE_RECORDS_NAME = "node-records.json"
 VIEW_RECORD_NAME = "view-record.json"
 _MIN_TICK_READ_INTERVAL_S = 5.0
+_RETRY_DELAY_S = 0.5
+_LEASE_WAIT_S = 1.05 * WITNESS_LEASE_S  # The margin absorbs a clock that runs fast.
 _TICK_READS_PER_S = 50  # Over all nodes.
 _NODE_RECORD_WRITES_PER_S = 200  # Over all nodes.
 
@@ -139,6 +151,9 @@ class _CopyService:
         self._error_message = ""  # Of the last update.
         self.task = asyncio.create_task(self._run_updates())
 
+    def get_revision(self, key: str) -> int:
+        return self._snapshot.get(key, ABSENT_ENTRY).revision
+
     async def wait_for_failure(self) -> None:
         await asyncio.shield(self.task)
 
@@ -218,7 +233,10 @@ class _CopyService:
 class _ViewFile:
     """The view with the highest tick that a controller was about to publish. Concurrent requests share one write."""
 
-    def __init__(self, context: ProcessContext, incarnation: bytes) -> None:
+    def __init__(self, context: ProcessContext, incarnation: bytes, issued_tick: int) -> None:
+        """An earlier process of this node may have stored any view up to `issued_tick`, and granted a lease."""
+        self._issued_tick = issued_tick
+        self._lease_expiry_s = time.monotonic() + _LEASE_WAIT_S if issued_tick else 0.0
         self._context = context
         self._incarnation = incarnation
         self._lock = asyncio.Lock()
@@ -229,14 +247,21 @@ class _ViewFile:
         incarnation, view = request
         require_incarnation(self._context.coordinator, incarnation)
         tick = decode_view(view, ViewRecord).tick
-        self._newest = max(self._newest, (tick, view))
+        self._newest, lease_expiry_s = max(self._newest, (tick, view)), self._lease_expiry_s
         async with self._lock:
             if self._stored_tick < tick:
                 tick, view = self._newest
                 path = self._context.node_config.data_directory / VIEW_RECORD_NAME
                 await _write_records(path, _build_records(self._incarnation, {VIEW_KEY: Entry(view, 0)}))
                 self._stored_tick = tick
+        await asyncio.sleep(lease_expiry_s - time.monotonic())
         return Empty()
+
+    def grant_lease(self, tick: int) -> int:
+        """Return the newest tick. If that is not after `tick`, delay the acknowledgement of every later view."""
+        if (newest_tick := max(self._newest[0], self._issued_tick)) <= tick:
+            self._lease_expiry_s = time.monotonic() + _LEASE_WAIT_S
+        return newest_tick
 
 
 async def store_node_records(context: ProcessContext) -> None:
@@ -283,15 +308,40 @@ def register_acceptance_service(context: ProcessContext, directory: DataDirector
     context.rpc_server.register(ACCEPT_COORDINATOR, accept_coordinator)
 
 
+async def _wait_for_entry(context: ProcessContext, key: str) -> Entry:
+    while True:
+        with contextlib.suppress(DraftmarkError):
+            return await context.coordinator.read_entry(key) or ABSENT_ENTRY
+        await asyncio.sleep(_RETRY_DELAY_S)
+
+
 @contextlib.asynccontextmanager
 async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterator[_CopyService]:
     incarnation = await wait_for_incarnation(context.coordinator)
+    # A witness may have lost its disk, so these two bound what it has acknowledged before.
+    tick, catalog = [await _wait_for_entry(context, key) for key in (TICK_KEY, CATALOG_VERSION_KEY)]
+    view_file = _ViewFile(context, incarnation, decode_record(tick.value, int) if tick.revision else 0)
     service = _CopyService(context, path)
+
+    async def read_witness(request: tuple[bytes, int]) -> WitnessState:
+        require_incarnation(context.coordinator, request[0])
+        catalog_revision = max(catalog.revision, service.get_revision(CATALOG_VERSION_KEY))
+        return WitnessState(context.process_name, view_file.grant_lease(request[1]), catalog_revision)
+
+    async def confirm_view(request: tuple[bytes, int]) -> Empty:
+        require_incarnation(context.coordinator, request[0])
+        await context.coordinator.read_majority(VIEW_KEY, request[1])
+        return Empty()
+
+    context.rpc_server.register(READ_WITNESS, read_witness)
+    context.rpc_server.register(CONFIRM_VIEW, confirm_view)
     context.rpc_server.register(UPDATE_COPY, service.update_copy)
-    context.rpc_server.register(COPY_VIEW, _ViewFile(context, incarnation).store_view)
+    context.rpc_server.register(COPY_VIEW, view_file.store_view)
     try:
         yield service
     finally:
         context.rpc_server.unregister(UPDATE_COPY)
         context.rpc_server.unregister(COPY_VIEW)
+        context.rpc_server.unregister(READ_WITNESS)
+        context.rpc_server.unregister(CONFIRM_VIEW)
         await cancel_tasks([service.task])

@@ -1,0 +1,86 @@
+"""A lease from a view's witnesses, under which estimates continue without a majority of the coordinator."""
+
+import asyncio
+import math
+import random
+import time
+
+from draftmark.controller.view import ViewRecord
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.witnesses import CONFIRM_VIEW, READ_WITNESS, WITNESS_LEASE_S
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.watermark import ClockReading
+from draftmark.tasks import cancel_tasks, gather_or_cancel, wait_for_first_success
+
+_RENEWAL_INTERVAL_S = 0.35
+_CONFIRMATION_HEDGE_S = 0.2
+_CONFIRMATION_TIMEOUT_S = 2.0
+_CONFIRMING_HOST_COUNT = 3
+
+
+class WitnessReader:
+    def __init__(self, context: ProcessContext) -> None:
+        self.view: ViewRecord | None = None  # The one that this gateway serves.
+        self.catalog_revision = 0  # While there is a lease, no change after this revision has returned.
+        self._context = context
+        self._confirmed_at: ClockReading | None = None  # When the last successful read was sent.
+        self._started_at_s = -math.inf
+        self._outdated_tick = 0
+        self._renewals: set[asyncio.Task[None]] = set()
+
+    async def close(self) -> None:
+        await cancel_tasks(self._renewals)
+
+    def has_lease(self) -> bool:
+        """Return whether no view after `view` can have been published."""
+        return self._confirmed_at is not None and _read_clocks().compute_elapsed_s(self._confirmed_at) < WITNESS_LEASE_S
+
+    def start_renewal(self) -> None:
+        view, now_s = self.view, time.monotonic()
+        is_due = now_s - self._started_at_s >= _RENEWAL_INTERVAL_S
+        if is_due and view and view.witness_ids and view.tick > self._outdated_tick:
+            self._started_at_s = now_s
+            self._renewals.add(task := asyncio.create_task(self._renew_lease(view)))
+            task.add_done_callback(self._renewals.discard)
+
+    async def acquire_lease(self) -> bool:
+        if not self.has_lease():
+            self.start_renewal()
+            if self._renewals:
+                await asyncio.wait(self._renewals, return_when=asyncio.FIRST_COMPLETED)
+        return self.has_lease()
+
+    async def _renew_lease(self, view: ViewRecord) -> None:
+        context, sent_at = self._context, _read_clocks()
+        if not context.topology.nodes.keys() >= set(view.witness_ids):
+            return
+        request = (context.coordinator.incarnation, view.tick)
+        addresses = [context.topology.nodes[node_id].address for node_id in view.witness_ids]
+        try:
+            states = await gather_or_cancel(
+                context.rpc_client.call(address, READ_WITNESS, request, WITNESS_LEASE_S) for address in addresses
+            )
+        except DraftmarkError:
+            return
+        if tuple(state.node_id for state in states) != view.witness_ids:
+            return
+        if max(state.tick for state in states) > view.tick:
+            self._outdated_tick = view.tick  # More reads would only delay the next views.
+            return
+        self.catalog_revision = max(self.catalog_revision, *(state.catalog_revision for state in states))
+        self._confirmed_at = sent_at
+
+    async def confirm_through_nodes(self, revision: int) -> None:
+        """After a delay, have other hosts read VIEW_KEY at `revision` from a majority, which this one may not reach."""
+        await asyncio.sleep(_CONFIRMATION_HEDGE_S)
+        context = self._context
+        nodes = random.sample(list(context.topology.nodes.values()), len(context.topology.nodes))
+        addresses = list({node.host_id: node.address for node in nodes}.values())[:_CONFIRMING_HOST_COUNT]
+        request = (context.coordinator.incarnation, revision)
+        await wait_for_first_success(
+            context.rpc_client.call(address, CONFIRM_VIEW, request, _CONFIRMATION_TIMEOUT_S) for address in addresses
+        )
+
+
+def _read_clocks() -> ClockReading:
+    return ClockReading(time.monotonic(), time.time())
