@@ -71,7 +71,7 @@ Three gateways on three cores, the standard mix.
 
 | Option | Why |
 |---|---|
-| A lease on the watermark, so that a query never waits | Not built. The order of watermarks would depend on clocks, and a suspension can stop them. |
+| A lease on the watermark, so that a query never waits | Built later: [view-lease.md](view-lease.md). The order of watermarks would depend on clocks, and a suspension can stop them. |
 | Sockets and httptools in the Python client, instead of httpx | Commit a235507d, since reverted. A query took the client 0.56 ms instead of 1.45 to 1.9, but that CPU is not the gateway's, and users would depend on a new connection pool. urllib3 was not measured. |
 | Huge pages for the heap | 2.72, 2.80, 2.65 ms against 2.85, 3.07, 2.77, but forks would no longer share those pages. |
 | No result cache, so that results reuse warm memory | Standard mix: 2.79, 2.68, 2.50 ms against 2.64, 2.73, 2.67. |

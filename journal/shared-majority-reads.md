@@ -12,7 +12,7 @@ All figures are from a 32-core VM that other work kept at a load of 15 to 55, wi
 |---|---|---|
 | gRPC instead of etcd's JSON gateway | A throwaway HTTP/2 client cost one member 1.8 ms a request against 3.2 at 100 requests/s, and 1.4 against 2.3 at 600 | 1.7x, for a protocol implementation of our own. Not built. |
 | A lighter HTTP client | aiohttp's client takes about 0.6 ms a query once reads are shared | It saves nothing in etcd, and shrinks as the rate grows. Not built. |
-| A lease on the floor | Reasoning only | The promise would depend on clock rates, and each publication would stall queries for a lease. |
+| A lease on the floor | Reasoning only | The promise would depend on clock rates, and each publication would stall queries for a lease. [view-lease.md](view-lease.md) later avoided the stall. |
 | Longer windows in each process | By calculation, 25 ms cuts 33 reads/s to 27 at 36 queries/s | Too little. It also slows closed-loop clients. |
 | One process reads for the host over RPC | Reasoning only | Its queries would delay everyone, and it needs an election. |
 | **Inherited memory, no leader** | Below | Chosen |

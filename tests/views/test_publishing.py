@@ -246,13 +246,14 @@ def test_gateway_whose_clocks_stood_still_is_stale_without_a_controller(tmp_path
     run_scenario(tmp_path, scenario)
 
 
-def test_gateway_refuses_without_a_quorum_and_is_stale_without_a_controller(tmp_path, monkeypatch):
+def test_gateway_refuses_without_a_quorum_or_witnesses_and_is_stale_without_a_controller(tmp_path, monkeypatch):
     async def fail_read(*_):
         raise DraftmarkError(ErrorCode.UNAVAILABLE, "no quorum")
 
     async def scenario(cluster):
         with monkeypatch.context() as patch:
             patch.setattr(cluster.coordinator, "read_majority", fail_read)
+            patch.setattr(cluster.views.witnesses, "start_renewal", lambda: None)
             with pytest.raises(DraftmarkError, match="majority of the coordinator") as refusal:
                 await cluster.views.acquire_view(0, 1)
             assert refusal.value.retryable

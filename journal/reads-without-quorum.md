@@ -1,0 +1,37 @@
+# Estimates without the coordinator's quorum
+
+**Problem.** With two of three etcd members down, gateways that had every model refused every estimate. About 60% of the
+refusals were a 429, because admission counted the wait for etcd as a backlog. A gateway cannot tell that outage from its own
+isolation, during which a live quorum publishes views, deletes rows and revokes users.
+
+## Options, by reasoning
+
+| Option | Verdict |
+|---|---|
+| Answer requests that carry `min_watermark` | Clients pass an insert's watermark there, which can be older than an answer that they have seen. Revocations would need a period of blind trust. |
+| Ask the surviving etcd member | It may be the one that is cut off. |
+| Ask the holders of the view's copies in most failure domains | A controller that reaches one domain publishes with one copy, so only all holders are sure to include it. |
+| Ask all holders in the gateway's topology | That topology may be outdated. |
+| **The view's record names the nodes to ask** | Chosen |
+
+## Design
+
+The record lists the holders as its witnesses. The controller stores the next view on one of them before it publishes. That is
+the copy that it made anyway, unless the holders have changed. So if all witnesses have nothing newer, nothing newer is published.
+
+- **A lease of one second** keeps the reads at about three a second for each process. A witness that has confirmed a tick delays its
+  acknowledgement of a later view until then, which costs nothing while no gateway asks. A gateway that has seen a later tick stops asking.
+- **The catalog** is confirmed by the same read. A change is copied to the holders before its one-second wait begins, so no trust is
+  blind. Nobody can revoke a user during an outage, so the lease ends after an hour.
+- **A restarted witness** may have lost its disk. It reports the issued tick and the catalog's revision from its start.
+- **A copied view that is never published** ends the leases. So the controller reads etcd just before a copy, unless it wrote within 0.1 s.
+- **A cut link to etcd's leader** left a gateway with one current member and one lagging one, which never confirm a view. After 0.2 s it
+  now also asks nodes on three hosts to do the majority read.
+
+## What remains
+
+- One witness that is down ends the answers. So this helps if etcd alone fails, and not if its hosts take nodes with them.
+- A gateway that had not confirmed the last view when the outage began refuses throughout it.
+- The proof for the catalog needs a change to reach a witness of the last view. It fails if enough holders are replaced, and a change is made,
+  with no publication in between.
+- The processes of a host do not share these reads. With thousands of gateway processes, the witnesses would be saturated. That was not measured.
