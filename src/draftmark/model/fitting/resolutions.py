@@ -16,7 +16,7 @@ _STEP_COUNT = 32
 _FIRST_STEP_SCALE = 2.0**-8
 _MIN_PAIR_SUMS_SCALE = 0.25
 _MIN_EXTREMES_SCALE = 8
-_MAX_LEARNED_SHARE = 1 / 3  # Of the budget, for the totals of learned sets.
+_MAX_LEARNED_SHARE = 0.1  # Of the budget, for the totals of learned sets.
 _LEARNED_BUCKET_COUNT = 64  # A learned set needs days, and more buckets only if the table has fewer days than this.
 
 

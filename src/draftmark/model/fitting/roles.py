@@ -46,6 +46,10 @@ def choose_roles(
                 stratified.append(name)
             elif dictionary.values.nbytes > _MAX_MEAN_TEXT_BYTES * len(dictionary.values):
                 omitted.append(name)
+        elif name.startswith(LEARNED_NAME_PREFIX):
+            measures.append(name)
+            if len(pc.unique(values.drop_null())) <= 1:  # Queries filter only on a learned condition.
+                binned.append(name)
         elif column.storage_type is StorageType.BIGINT and not column.scale and is_identifier_name(column.public_name):
             if len(pc.unique(values)) <= MAX_SMALL_DOMAIN:
                 binned.append(name)
