@@ -12,8 +12,14 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.query_shapes import list_controls, substitute_measures
 from draftmark.model.fitting.folding import fit_synopsis
-from draftmark.model.fitting.learned_controls import add_learned_columns, add_learned_values, list_measures
+from draftmark.model.fitting.learned_controls import (
+    LearnedMeasure,
+    add_learned_columns,
+    add_learned_values,
+    list_measures,
+)
 from draftmark.model.fitting.planning import create_counting_plan
+from draftmark.sql.aggregation import And, RangeCondition, RowExpression
 from tests.model.model_helpers import infer_table
 from tests.model.model_sets import STATE_NAMES, build_model_set
 from tests.model.test_random_aggregations import SETTINGS, check_limits, draw_queries
@@ -63,3 +69,15 @@ def test_text_with_too_many_values_loses_its_learned_pair():
     for limit, expected in ((2000, [(), ("lane",), ("note",), ("lane", "note")]), (5, [(), ("lane",)])):
         synopsis = fit_synopsis(schema, replace(plan, max_category_value_count=limit), [rows], 0)
         assert [each.columns for each in synopsis.stratum_sets] == expected
+
+
+@pytest.mark.parametrize(
+    ("limit", "expected", "marker"), [(0, [None, None], 0), (4, [9, None], 0), (None, [None, None], 1)]
+)
+def test_only_an_overflow_in_a_passing_row_marks_the_rows_as_undefined(limit, expected, marker):
+    column = RowExpression("column", "bigint", "x")
+    for sql_type in ("bigint", "numeric(38, 0)"):
+        condition = And((RangeCondition("x", ((None, limit),)),))
+        measure = LearnedMeasure(condition, RowExpression("*", sql_type, None, (column, column)))
+        (rows,) = add_learned_values([measure], [pa.table({"x": [3, 2**40]})])
+        assert (rows[1].to_pylist(), rows[2].to_pylist()) == (expected, [marker] * 2)

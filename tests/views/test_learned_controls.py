@@ -5,6 +5,7 @@ from draftmark.controller.model_messages import REPORT_DEMAND, ControlDemand
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.gateway.query_shapes import substitute_measures
 from draftmark.model.fitting.learned_controls import LearnedMeasure, LearnedSet
+from draftmark.node import shard_trainer
 from draftmark.sql.aggregation import Aggregation, And, Measure, RangeCondition
 from tests.backup.harness import Operator
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_state, wait_until
@@ -96,3 +97,22 @@ def test_deletion_does_not_wait_for_learning(tmp_path, monkeypatch):
         )
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_failing_control_does_not_stop_inserts(tmp_path, monkeypatch):
+    def raise_error(*_):
+        raise RuntimeError("the measure cannot be computed")
+
+    async def scenario(cluster):
+        schema = await create_settled_table(cluster)
+        await report_demands(cluster, schema)
+        monkeypatch.setattr(learning, "MIN_DELAY_US", 10**12)
+        view = await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        view.check_backlog(schema)
+        assert (count_modelled_rows(view, schema), view.get_learned_controls(schema)) == (100_100, ())
+        await wait_for_state(cluster, schema, "ok")
+
+    monkeypatch.setattr(learning, "MIN_DELAY_US", 0)
+    monkeypatch.setattr(shard_trainer, "add_learned_values", raise_error)
+    with suspend_rebuilds(monkeypatch):
+        run_scenario(tmp_path, scenario, node_count=1)

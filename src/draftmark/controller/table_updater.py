@@ -103,6 +103,12 @@ def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening 
     return table.group_columns, table.coarsening, table.generated_columns
 
 
+def _must_stop_learning(table: TableView, successor: TableView, is_removing: bool) -> bool:
+    """No insert, OPTIMIZE TABLE or removal of rows may fail or wait because of controls that queries asked for."""
+    is_harmful = is_removing or successor.is_behind or successor.training_error is not None
+    return is_harmful and successor.list_controls() != table.list_controls()
+
+
 class TableUpdater:
     """Holds nothing that a failover needs: successors are in the manifest, and planning a row change is idempotent."""
 
@@ -228,7 +234,6 @@ class TableUpdater:
         expired = self._served.drop_expired_rows(schema, table, cut, cut.tick)
         # Only a successor can drop these rows, and it must not wait for the retraining of all others.
         has_overdue_rows = not cut.lagging_ticks and self._served.find_overdue_tick(schema, expired, cut) > 0
-        # No removal of rows waits for a retraining that only learns.
         is_removing = has_overdue_rows or schema.deletion_count > table.deletions.count
         is_removing |= has_shorter_retention(schema, table)
         # A returning shard counts its rows once for both versions, so their retained ticks must not pass it.
@@ -240,7 +245,7 @@ class TableUpdater:
             successor.retained_tick > max(table.retained_tick, expiry_tick)
             or (cut.lagging_ticks and successor.retained_tick < expired.retained_tick)
             or (has_overdue_rows and _get_grouping(successor) != _get_grouping(table))
-            or (is_removing and successor.list_controls() != table.list_controls())
+            or _must_stop_learning(table, successor, is_removing)
         ):
             self._cancel_successor_jobs(schema.table_id)
             successor = None
