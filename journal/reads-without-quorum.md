@@ -24,14 +24,24 @@ the copy that it made anyway, unless the holders have changed. So if all witness
 - **The catalog** is confirmed by the same read. A change is copied to the holders before its one-second wait begins, so no trust is
   blind. Nobody can revoke a user during an outage, so the lease ends after an hour.
 - **A restarted witness** may have lost its disk. It reports the issued tick and the catalog's revision from its start.
-- **A copied view that is never published** ends the leases. So the controller reads etcd just before a copy, unless it wrote within 0.1 s.
+- **A copied view that is never published** ends the leases. So the controller reads etcd just before a copy, unless it wrote within 30 ms.
 - **A cut link to etcd's leader** left a gateway with one current member and one lagging one, which never confirm a view. After 0.2 s it
   now also asks nodes on three hosts to do the majority read.
+
+## Measurements
+
+Three nodes, two gateways, up to 150,000 rows/s, and one client that alternated between the gateways. Two etcd members were stopped eight times,
+once for 33 s. In seven outages every estimate was answered, with a median of 3 to 5 ms after one wait of a second, and `stale` from about 25 s on.
+In one, the gateways refused with 503. No watermark went back in 4,395 answers.
+
+In the fault test, which publishes about five views and changes the catalog about once a second, **both outages ended in refusals**. The promises held.
+In one, a gateway had a lease for the first 0.3 s, so a view was probably copied after the outage began. The controller's limit was then 100 ms, not 30.
 
 ## What remains
 
 - One witness that is down ends the answers. So this helps if etcd alone fails, and not if its hosts take nodes with them.
-- A gateway that had not confirmed the last view when the outage began refuses throughout it.
+- A gateway refuses throughout an outage that began between a view's copy and its own confirmation, or before it loaded a change of the catalog.
+  If gateways told a witness before they served a view, only served views would count, but every gateway would then need a node for each view.
 - The proof for the catalog needs a change to reach a witness of the last view. It fails if enough holders are replaced, and a change is made,
   with no publication in between.
 - The processes of a host do not share these reads. With thousands of gateway processes, the witnesses would be saturated. That was not measured.

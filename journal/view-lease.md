@@ -29,3 +29,17 @@ serve its old view for the rest of the lease after it resumes, at most 0.2 s. Th
 stopped process, a frozen cgroup and a suspended host that sets its wall clock are covered.
 
 Admission took shared reads as its sign of contention on the host. It now also marks pending estimates in the shared memory.
+
+## Measurements
+
+`benchmarks.request_cost --trivial-estimation 100_groups`, one gateway process and etcd on three cores of a host at a load of 20 to 45.
+The lease's use was switched on and off every 5 s in one process. Gateway CPU in ms a query, idle timers included:
+
+| Rate | Without | With | Latency without; with |
+|---|---|---|---|
+| 25/s | 4.58, 4.93, 4.20, 4.58, 6.02 | 3.53, 3.32, 3.60, 4.37 | 6.0 to 10.6; 3.6 to 6.7 |
+| 100/s, just after a load that the same cores were training on | 3.48, 4.01, 2.81 | 4.34, 2.33, 2.63 | 5.9 to 13.2; 5.5 to 17.8 |
+
+The first round with a lease at 100/s was probably still within the 10 s after the gateway's start, which waits for a tick. Separate processes
+at 100/s gave 3.25 for the old code, and 1.58 and 1.80 for the new. A host whose processes shared their reads gains less than this lone one.
+The wait added 0.22 s to each publication. Idle timers, 21 to 28 ms a second here, are unchanged.

@@ -10,16 +10,16 @@ from tests.views.harness import run_scenario, wait_for_row_count
 
 @pytest.mark.parametrize(
     ("owner", "method_name"),
-    [(Dispatcher, "_take_round"), (ViewCache, "_watch_view"), (Topology, "_follow_coordinator")],
+    [(Dispatcher, "_take_round"), (ViewCache, "_watch_view"), (Topology, "_follow_watch")],
 )
 def test_background_loop_is_restarted_after_an_exception(tmp_path, monkeypatch, caplog, owner, method_name):
     method, failed_instances = getattr(owner, method_name), set()
 
-    def fail_once(instance):
+    def fail_once(instance, *arguments):
         if instance not in failed_instances:
             failed_instances.add(instance)
             raise MemoryError("injected failure")
-        return method(instance)
+        return method(instance, *arguments)
 
     monkeypatch.setattr(owner, method_name, fail_once)
 

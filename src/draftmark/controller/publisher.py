@@ -59,7 +59,7 @@ PREFETCH_TIMEOUT_S = 2.0
 _RETRY_DELAY_S = 0.25
 _MAX_ISSUE_DURATION_S = 2.0
 # With the coordinator, before a view is copied. One that is copied but not published ends the witnesses' leases.
-_MAX_CONTACT_AGE_S = 0.1
+_MAX_CONTACT_AGE_S = 0.03
 # Rebuilding the manifest needs every shard, so the three nodes of one shard must not hold all its copies.
 _MANIFEST_COPY_COUNT = 4
 
