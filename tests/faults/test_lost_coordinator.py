@@ -115,6 +115,7 @@ def change_catalog(session):
         "CREATE ROLE analysts",
         "GRANT SELECT ON changed TO analysts",
         "GRANT analysts TO ann",
+        "ALTER ROLE analysts SET draftmark.max_scan_cores = 2",
     ):
         session.run_query(sql)
     run_query(session, "DELETE FROM changed WHERE k >= 100")
@@ -127,7 +128,8 @@ def verify_catalog(session):
     assert "unknown_table" in send_until_answered(lambda: session.post_query("SELECT COUNT(*) FROM dropped")).text
     expected_users = [["ann", "restricted", "SELECT ON events"], ["draftmark", "admin", ""]]
     assert run_query(session, "SHOW USERS")["rows"] == expected_users
-    assert run_query(session, "SHOW ROLES")["rows"] == [["analysts", "restricted", "SELECT ON changed", "", "ann"]]
+    expected_role = ["analysts", "restricted", "SELECT ON changed", "draftmark.max_scan_cores = 2", "ann"]
+    assert run_query(session, "SHOW ROLES")["rows"] == [expected_role]
     assert all(table["owner_id"] for table in send_until_answered(lambda: session.get("/v1/tables")).json()["tables"])
     assert exchange_position(session)["end_offset"] == 42
     request = {"json": {"sql": "SHOW USERS"}, "headers": {"Authorization": f"Bearer ann:{PASSWORD}"}}

@@ -255,7 +255,7 @@ def _get_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema:
 
 
 def _check_name_is_free(catalog: Catalog, table: TableBackup) -> None:
-    if table.schema.name in catalog.relations:
+    if table.schema.name in catalog.tables or table.schema.name in catalog.relations.views:
         message = f'table "{table.schema.name}" already exists; rename or drop it, or select other tables with --table'
         raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
 

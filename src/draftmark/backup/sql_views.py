@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import ViewDefinition
 
 
@@ -14,7 +15,8 @@ def translate_views(views: Iterable[ViewDefinition], table_ids: Mapping[str, str
     `table_ids` maps the id of each table in the backup to that of its copy. The ids of the views derive from those, so
     a resumed restore recognizes its own.
     """
-    relation_ids, pending, translated = dict(table_ids), list(views), []
+    relation_ids = {**table_ids, QUERY_LOG_TABLE.table_id: QUERY_LOG_TABLE.table_id}
+    pending, translated = list(views), []
     while ready := [view for view in pending if all(each.relation_id in relation_ids for each in view.bindings)]:
         for view in ready:
             bindings = tuple(replace(each, relation_id=relation_ids[each.relation_id]) for each in view.bindings)

@@ -147,6 +147,7 @@ def _plan_table_writes(
 ) -> dict[str, bytes | None]:
     name = statement.schema.name if isinstance(statement, CreateTable) else statement.table_name
     key, existing = get_table_key(name), catalog.tables.get(name)
+    catalog.relations.refuse_query_log(name)
     if isinstance(statement, CreateTable):
         if statement.if_not_exists and name in catalog.relations:
             return {}
@@ -219,6 +220,7 @@ def _change_settings(settings: UserSettings, name: str | None, value: str | None
 
 def _plan_grant_writes(catalog: Catalog, statement: ChangeGrants) -> dict[str, bytes]:
     for name in statement.table_names:
+        catalog.relations.refuse_query_log(name)
         if name in catalog.relations.views:
             raise build_invalid_error(f'"{name}" is a view; its readers need the grants of the tables that it reads')
         if name not in catalog.tables:

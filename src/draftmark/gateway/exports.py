@@ -31,6 +31,7 @@ from draftmark.gateway.queries import (
     list_other_scopes,
     parse_lagging_shards,
 )
+from draftmark.gateway.quotas import get_scan_quotas
 from draftmark.gateway.scanner import RowScope, ScanJob
 from draftmark.gateway.select_driver import run_steps
 from draftmark.gateway.sources import Engines, ExactSource
@@ -93,7 +94,7 @@ class RowExporter:
                 raise
             return await self.export_rows(query)  # A deletion took effect just after that watermark.
         source = ExactSource(self._engines, scope, ScanJob(deadline), other_scopes)
-        resolved = await run_steps(partial(resolve_export, plan), source)
+        resolved = await run_steps(partial(resolve_export, plan), query.add_query_log(source))
         pages = _Export(self, source, resolved, timeout_s).generate_pages()
         tables, size_bytes = [header.table], 0
         while size_bytes < PAGE_BYTES and (page := await anext(pages, None)) is not None:
@@ -140,7 +141,7 @@ class _Export:
         self._scope, self._job = source.scope, source.job
         self._resolved = resolved
         self._timeout_s = timeout_s
-        self._user_name = get_user_name()
+        self._user_name, self._quotas = get_user_name(), get_scan_quotas()
         self._directory = exporter.context.gateway_config.cache_directory
 
     async def generate_pages(self) -> AsyncGenerator[pa.Table, None]:
@@ -202,7 +203,10 @@ class _Export:
             self._user_name,
         )
         with suppress(TimeoutError):
-            async with asyncio.timeout(self._timeout_s):
+            async with (
+                self._quotas.hold_piece(time.monotonic() + self._timeout_s, True),
+                asyncio.timeout(self._timeout_s),
+            ):
                 for _ in range(_MAX_ATTEMPT_COUNT):
                     try:
                         return await self._read_cursor(replace(request, cursor_id=os.urandom(16)))

@@ -17,10 +17,11 @@ import xxhash
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import BacklogEntry, LoopSlicer
 from draftmark.gateway.answer_checks import check_answer
-from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult
+from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult, User
 from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.explanation import explain_estimates
 from draftmark.gateway.metrics import GatewayMetrics
+from draftmark.gateway.query_log_source import QueryLogSource
 from draftmark.gateway.result_cache import ResultCache
 from draftmark.gateway.scanner import RowScope, ScanJob
 from draftmark.gateway.select_driver import run_array_work, run_select
@@ -32,8 +33,10 @@ from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.execution.group_ids import request_group_ids
 from draftmark.sql.execution.precision import ErrorTarget
+from draftmark.sql.execution.row_sources import RowSource
 from draftmark.sql.execution.visible_errors import describe_visible_error
 from draftmark.sql.planning.plan import SelectPlan
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.tasks import cancel_tasks
 from draftmark.ticks import format_watermark, parse_watermark
 
@@ -61,6 +64,20 @@ class PlannedQuery:
     backlog_entry: BacklogEntry
     now: datetime | None = None  # The value of now(), if `plan` uses it.
     other_schemas: tuple[TableSchema, ...] = ()
+    log_entries: pa.Table | None = None  # Those that the user may see, if the query reads draftmark_queries.
+
+    async def load_log_entries(self, list_queries: Callable[[User], Awaitable[pa.Table]], user: User) -> "PlannedQuery":
+        """The wait for the gateways' newest entries does not count against timeout_ms."""
+        if self.request.as_of is not None:
+            message = f"{QUERY_LOG_TABLE.name} has no earlier states, so a query of it takes no as_of"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        self.backlog_entry.release()
+        start_time, entries = time.monotonic(), await list_queries(user)
+        arrival_time = self.arrival_time + time.monotonic() - start_time
+        return dataclasses.replace(self, log_entries=entries, arrival_time=arrival_time)
+
+    def add_query_log(self, source: RowSource) -> RowSource:
+        return source if self.log_entries is None else QueryLogSource(self.log_entries, source, self.schema.name)
 
 
 def get_timeout_s(request: QueryRequest, default_s: float) -> float:
@@ -107,6 +124,9 @@ class QueryRunner:
         view = await self._acquire_view(query)
         set_deadline(time.monotonic() + max(get_timeout_s(request, 0), MIN_MODEL_TIMEOUT_S))
         lines = [f"Mode {request.mode}, watermark {format_watermark(view.tick)}, {len(view.shard_ids)} shards"]
+        if schema is QUERY_LOG_TABLE:
+            lines.append("Read the query log from the nodes of the first shard")
+            return label_result(pa.table([lines], EXPLAIN_SCHEMA), request, view, "EXPLAIN")
         for aggregation in query.plan.aggregations:
             if request.mode == "exact":
                 lines.append(f"Scan the rows of {schema.name} on every shard")
@@ -186,7 +206,7 @@ class QueryRunner:
         else:
             query.backlog_entry.release()
             result = await _execute_plan(query, ExactSource(self._engines, scope, job, {}), view.status)
-        if model_set is not None:
+        if model_set is not None and query.log_entries is None:
             self._result_cache.put_result(view.tick, cache_key, result, len(request.sql), query.plan.reads_clock)
         return result
 
@@ -364,7 +384,7 @@ async def _scan_instead(query: PlannedQuery, source: ModelSource, refusal: Draft
 
 async def _execute_plan(query: PlannedQuery, source: ExactSource, status: AnswerStatus) -> QueryResult:
     request, scope = query.request, source.scope
-    selected = await run_select(query.plan, source, request.max_absolute_error)
+    selected = await run_select(query.plan, query.add_query_log(source), request.max_absolute_error)
     max_error_met, visible_error = bool(selected.max_relative_error <= request.max_error), None
     if not max_error_met and not request.allow_wide:
         target = ErrorTarget(request.max_error, request.max_absolute_error)

@@ -1,4 +1,4 @@
-"""The query log. Gateways send their entries to the nodes of the first shard, and SHOW QUERIES merges those copies."""
+"""The query log. Gateways send their entries to the nodes of the first shard, and a reader merges those copies."""
 
 import asyncio
 import time
@@ -12,22 +12,11 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest, QueryResult, User
 from draftmark.node.query_log_store import APPEND_QUERIES, MAX_USER_ENTRY_COUNT, READ_QUERIES, LogEntries, LogRequest
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 
 MAX_LOGGED_SQL_LENGTH = 1000
 # An entry is a MessagePack array of these fields.
-QUERIES_SCHEMA = pa.schema(
-    {
-        "started_at": pa.timestamp("us", "UTC"),
-        "user_name": pa.string(),
-        "gateway_id": pa.string(),
-        "mode": pa.string(),
-        "duration_ms": pa.float64(),
-        "rows_scanned": pa.int64(),
-        "max_error_met": pa.bool_(),
-        "error": pa.string(),
-        "sql": pa.string(),
-    }
-)
+QUERIES_SCHEMA = pa.schema({column.name: column.arrow_type for column in QUERY_LOG_TABLE.columns})
 
 _FLUSH_INTERVAL_S = 0.5
 _READ_DELAY_S = 1.5 * _FLUSH_INTERVAL_S
@@ -58,7 +47,7 @@ class QueryLog:
             if self._unsent:
                 entries = LogEntries({user_id: list(each) for user_id, each in self._unsent.items()})
                 self._unsent.clear()
-                for address in self._list_addresses():
+                for address in list_first_shard_addresses(self._context):
                     self._context.rpc_client.send(address, APPEND_QUERIES, entries)
 
     async def list_queries(self, user: User) -> pa.Table:
@@ -72,14 +61,15 @@ class QueryLog:
                 return None
 
         await asyncio.sleep(_READ_DELAY_S)
-        copies = list(filter(None, await asyncio.gather(*map(read_copy, self._list_addresses()))))
+        copies = list(filter(None, await asyncio.gather(*map(read_copy, list_first_shard_addresses(self._context)))))
         if not copies:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "none of the nodes that hold the query log answers")
         return await asyncio.to_thread(_merge_copies, copies)
 
-    def _list_addresses(self) -> list[str]:
-        shards, nodes = self._context.topology.shards, self._context.topology.nodes
-        return [nodes[key].address for key in (shards[min(shards)].replicas if shards else ()) if key in nodes]
+
+def list_first_shard_addresses(context: ProcessContext) -> list[str]:
+    shards, nodes = context.topology.shards, context.topology.nodes
+    return [nodes[key].address for key in (shards[min(shards)].replicas if shards else ()) if key in nodes]
 
 
 def _merge_copies(copies: list[LogEntries]) -> pa.Table:

@@ -16,6 +16,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.estimates import replace_groups
 from draftmark.gateway.metrics import GatewayMetrics
+from draftmark.gateway.quotas import get_scan_quotas
 from draftmark.gateway.scan_costs import ScanLimits, predict_table_cost_s
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import ScanJob
@@ -221,7 +222,8 @@ class Refiner:
         timeout_error = DraftmarkError(ErrorCode.TIMEOUT, "the scan did not end within timeout_ms")
         if timeout_s <= 0:
             raise timeout_error
-        is_rationed = not job.is_background
+        is_rationed, quotas = not job.is_background, get_scan_quotas()
+        quotas.check_balances(0.0 if is_rationed else deadline)
         if is_rationed:
             job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * plan.duration_s, max(timeout_s / 2, 1.5 * plan.duration_s))
             self._budget_s -= plan.cost_s
@@ -230,7 +232,8 @@ class Refiner:
             async with asyncio.timeout(timeout_s):
                 exact = await self._planner.execute_plan(query.scope, plan, job)
         except (DraftmarkError, TimeoutError) as error:
-            self._planner.record_cost(query.scope, plan, 3 * plan.cost_s)
+            if not quotas.accounts:  # The wait for a quota says nothing about the scans of other users.
+                self._planner.record_cost(query.scope, plan, 3 * plan.cost_s)
             self._metrics.refinements.labels("late").inc()
             raise (error if isinstance(error, DraftmarkError) else timeout_error) from None
         finally:

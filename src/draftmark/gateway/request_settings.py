@@ -1,8 +1,8 @@
-"""The draftmark.* settings of users and of PostgreSQL sessions. All but `answer_columns` are fields of QueryRequest."""
+"""The draftmark.* settings of users and of PostgreSQL sessions. Most are fields of QueryRequest."""
 
 import json
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -12,6 +12,18 @@ from draftmark.sql.binding.literals import parse_boolean
 from draftmark.ticks import parse_watermark
 
 PREFIX = "draftmark."
+QUERY_RATE_SETTING = f"{PREFIX}max_queries_per_s"
+QUOTA_NAMES = (QUERY_RATE_SETTING, f"{PREFIX}max_scan_cores")  # Only ALTER ROLE sets these.
+MIN_QUOTA, MAX_QUOTA = 0.001, 1_000_000
+
+
+class Quota(NamedTuple):
+    """That of a role is shared by all its members."""
+
+    owner_id: bytes
+    owner_name: str
+    setting: str
+    limit: float
 
 
 def _check_watermark(text: str) -> str:
@@ -41,16 +53,20 @@ def parse_request_fields(settings: Mapping[str, str]) -> dict[str, Any]:
 
 
 def check_setting_name(name: str) -> None:
-    if name not in SETTING_NAMES:
-        message = f'unrecognized configuration parameter "{name[:80]}"; the settings are {", ".join(SETTING_NAMES)}'
+    if name not in (names := SETTING_NAMES + QUOTA_NAMES):
+        message = f'unrecognized configuration parameter "{name[:80]}"; the settings are {", ".join(names)}'
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
 
 
 def normalize_setting(name: str, text: str) -> str:
-    """Return the canonical value of one of SETTING_NAMES, or raise INVALID_REQUEST."""
+    """Return the canonical value of one of SETTING_NAMES or QUOTA_NAMES, or raise INVALID_REQUEST."""
     try:
         if name in _SWITCH_NAMES:
             return "on" if parse_boolean(text) else "off"
+        if name in QUOTA_NAMES:
+            if not MIN_QUOTA <= float(text) <= MAX_QUOTA:
+                raise ValueError(f"expected a number from {MIN_QUOTA} to {MAX_QUOTA}; RESET removes a quota")
+            return f"{float(text):.15g}"
         msgspec.convert({"sql": "", **parse_request_fields({name: text})}, QueryRequest)
     except (ValueError, RecursionError, msgspec.ValidationError, DraftmarkError) as error:
         message = f'invalid value {text[:80]!r} for parameter "{name}": {error}'

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from draftmark.access import ROLES, Grants, Role
 from draftmark.coordinator.records import USERS_PREFIX, encode_record
 from draftmark.gateway.api import User, UserSettings
+from draftmark.gateway.request_settings import QUOTA_NAMES, Quota
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_decoy_credentials, format_grants
 from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_invalid_error
@@ -41,6 +42,7 @@ class RoleGraph:
         self._roles = {record.user_id: record for record in records.values() if record.is_group}
         self.token_users: dict[str, User] = {}  # By name, those that presented a token, with their current rights.
         self._rights: dict[tuple[str, frozenset[str]], Rights] = {}
+        self._quotas: dict[tuple[str, frozenset[str] | None], tuple[Quota, ...]] = {}
 
     def find_role(self, name: str) -> UserRecord | None:
         record = self.records.get(name)
@@ -64,13 +66,31 @@ class RoleGraph:
             return self.expand_roles(self.list_direct_roles(self.records[user.name]))
         return self.expand_roles(filter(None, map(self.find_role, user.mapped_roles)))
 
+    def _list_records(self, user: User) -> list[UserRecord]:
+        return ([self.records[user.name]] if user.mapped_roles is None else []) + self.list_roles(user)
+
+    def list_quotas(self, user: User) -> tuple[Quota, ...]:
+        """Return those of `user` and of its roles. All users have them in one order, in which slots are acquired."""
+        if (quotas := self._quotas.get(key := (user.name, user.mapped_roles))) is None:
+            quotas = tuple(
+                Quota(record.user_id, record.name, name, float(value))
+                for record in self._list_records(user)
+                for name, value in record.settings
+                if name in QUOTA_NAMES
+            )
+            if len(self._quotas) < _MAX_CACHED_RIGHTS_COUNT:
+                self._quotas[key] = quotas
+        return quotas
+
     def get_rights(self, user: User) -> Rights:
         """Return the highest role, all grants, and for each setting the user's own value or its first role's."""
         key = (user.name, frozenset()) if user.mapped_roles is None else ("", user.mapped_roles)
         if (rights := self._rights.get(key)) is None:
-            records = ([self.records[user.name]] if user.mapped_roles is None else []) + self.list_roles(user)
+            records = self._list_records(user)
             names = {"restricted", *(record.role for record in records), *(user.mapped_roles or ())}
             settings = dict(setting for record in reversed(records) for setting in record.settings)
+            for quota in sorted(self.list_quotas(user), key=lambda quota: -quota.limit):  # The lowest is shown.
+                settings[quota.setting] = f"{quota.limit:.15g}"
             grants = [record.grants for record in records]
             rights = Rights(
                 next(role for role in reversed(ROLES) if role in names),

@@ -7,8 +7,8 @@ import random
 import sys
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain, pairwise, repeat
@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor, FairQueue
+from draftmark.gateway.quotas import get_scan_quotas
 from draftmark.gateway.scan_collectors import Collector, GroupCollector, RowCollector
 from draftmark.gateway.served_view import ServedView
 from draftmark.node.scan_service import (
@@ -233,8 +234,13 @@ class ShardScanner:
         results = await asyncio.gather(*map(is_reachable, shard_ids))
         return [shard_id for shard_id, result in zip(shard_ids, results, strict=True) if not result]
 
-    def _hold_slot(self, job: ScanJob, is_cheap: bool) -> AbstractAsyncContextManager[None]:
-        return self._scan_queue.hold_slot(job.deadline, is_cheap) if job.is_background else nullcontext()
+    @asynccontextmanager
+    async def _hold_slot(self, job: ScanJob, is_cheap: bool) -> AsyncIterator[None]:
+        async with (
+            get_scan_quotas().hold_scan(job.deadline, job.is_background and not is_cheap),
+            self._scan_queue.hold_slot(job.deadline, is_cheap) if job.is_background else nullcontext(),
+        ):
+            yield
 
     async def _scan_shards(self, scope: RowScope, shard_ids: Iterable[int], scan: _Scan, collector: Collector) -> None:
         """Pass the payloads to `collector` in a fixed order. The first failure cancels the other scans."""
@@ -326,8 +332,12 @@ class ShardScanner:
             hedge_after_s = job.hedge_after_s or min(max_hedge_after_s, duration_s + _MAX_HEDGE_DELAY_S)
             is_paced = job.is_background and request.aggregation and not scan.is_cheap
             is_paced = is_paced and self._serves_other_estimates(request.user_name)
-            async with self._piece_queue.hold_slot(job.deadline) if is_paced else nullcontext():
+            async with (
+                get_scan_quotas().hold_piece(job.deadline, job.is_background and not scan.is_cheap) as piece,
+                self._piece_queue.hold_slot(job.deadline) if is_paced else nullcontext(),
+            ):
                 response = await self._call_replicas(scan, request, hedge_after_s, node_id)
+                piece.cost_s = response.duration_s
             pieces.append((request, response))
             job.row_count += response.row_count
             job.duration_s += response.duration_s

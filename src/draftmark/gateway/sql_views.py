@@ -16,6 +16,7 @@ from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import CreateView, DropView, RenameTable, Select
 from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import Relations, ViewDefinition
 
 MAX_VIEW_COUNT = 1000
@@ -44,7 +45,8 @@ def require_readable(relations: Relations, names: Iterable[str], user: User) -> 
     for name in names:
         inputs = relations.list_inputs([name]) if name in relations else []
         for table_id in [each.table_id for each in inputs if isinstance(each, TableSchema)] if inputs else [""]:
-            require_privilege(user, "SELECT", name, table_id)
+            if table_id != QUERY_LOG_TABLE.table_id:  # Every user may read its own entries.
+                require_privilege(user, "SELECT", name, table_id)
 
 
 def list_readable_views(relations: Relations, user: User) -> list[ViewDefinition]:
@@ -59,6 +61,7 @@ def list_readable_views(relations: Relations, user: User) -> list[ViewDefinition
 
 
 def check_name_is_free(relations: Relations, name: str) -> None:
+    relations.refuse_query_log(name)
     if name in relations:
         kind = "table" if name in relations.tables else "view"
         raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'{kind} "{name}" already exists')

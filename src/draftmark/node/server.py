@@ -26,6 +26,7 @@ from draftmark.node.joining import join_cluster, verify_coordinator
 from draftmark.node.key_migration import migrate_keys, register_key_migration
 from draftmark.node.model_service import open_model_service, serve_model_reads
 from draftmark.node.query_log_store import QueryLogStore
+from draftmark.node.quota_store import QuotaStore
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
 from draftmark.node.write_service import register_write_service
@@ -88,6 +89,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
         register_export_service(context, host)
         register_key_migration(context, host)
         QueryLogStore().register_methods(context.rpc_server)
+        QuotaStore().register_methods(context.rpc_server)
         context.silent_nodes.add_listener(distributor.suspects.add)
         handover = HandoverMonitor(context, lambda: host.is_slow)
 

@@ -21,6 +21,7 @@ from draftmark.sql.parsing.syntax import Literal, Name, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.assignments import describe_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 
 _TreeT = TypeVar("_TreeT")
 
@@ -69,14 +70,22 @@ def _get_relation_id(relation: TableSchema | ViewDefinition) -> str:
 
 
 class Relations:
-    """The tables and views of one state of the catalog, by name."""
+    """The tables and views of one state of the catalog, by name.
+
+    `tables` includes the query log, unless a table from an earlier version has its name.
+    """
 
     def __init__(self, tables: Mapping[str, TableSchema], views: Mapping[str, ViewDefinition]) -> None:
-        self.tables = tables
+        self.tables = {QUERY_LOG_TABLE.name: QUERY_LOG_TABLE, **tables}
         self.views = views
 
     def __contains__(self, name: str) -> bool:
         return name in self.tables or name in self.views
+
+    def refuse_query_log(self, name: str) -> None:
+        """Call this for the name of a table that a request creates, changes or grants."""
+        if self.tables.get(name) is QUERY_LOG_TABLE:
+            raise build_invalid_error(f'"{name}" is the query log, which can only be read with SELECT')
 
     @cached_property
     def _relations_by_id(self) -> dict[str, TableSchema | ViewDefinition]:

@@ -78,7 +78,7 @@ class PostgresServer:
             if self._connection_limit.is_full_for(user):
                 raise _build_connection_limit_error()
             connection.set_user(user.name)
-            settings = Settings(collect_settings(startup, user))
+            settings = Settings(collect_settings(startup, user), user.settings)
             self._connection_limit.assign_user(evict, user)
             with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
                 executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings, connection)

@@ -7,8 +7,14 @@ from functools import partial
 from typing import NamedTuple
 
 from draftmark.errors import DraftmarkError
-from draftmark.gateway.api import QueryRequest
-from draftmark.gateway.request_settings import PREFIX, SETTING_NAMES, normalize_setting, parse_request_fields
+from draftmark.gateway.api import QueryRequest, UserSettings
+from draftmark.gateway.request_settings import (
+    PREFIX,
+    QUOTA_NAMES,
+    SETTING_NAMES,
+    normalize_setting,
+    parse_request_fields,
+)
 from draftmark.ingest.keys import check_idempotency_key
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.parameters import BOOLEAN_SPELLINGS
@@ -105,6 +111,7 @@ _SETTINGS = {
     setting.name.lower(): setting
     for setting in (
         *(_Setting(name, value, partial(normalize_setting, name)) for name, value in _DRAFTMARK_DEFAULTS.items()),
+        *(_Setting(name, "", None) for name in QUOTA_NAMES),
         _Setting(IDEMPOTENCY_KEY_SETTING, "", _check_key_setting),
         _Setting("TimeZone", "UTC", _spell_time_zone, is_reported=True),
         _Setting("statement_timeout", "0", _normalize_duration),
@@ -156,10 +163,12 @@ class SettingsSnapshot(NamedTuple):
 class Settings:
     """The settings of one session. RESET returns to the values given at startup."""
 
-    def __init__(self, startup_values: dict[str, str]) -> None:
+    def __init__(self, startup_values: dict[str, str], user_settings: UserSettings = ()) -> None:
+        """Only the quotas are taken from `user_settings`, for SHOW. The gateway enforces the current ones."""
         self.has_query = False  # Whether the current transaction has run one.
         self.has_savepoint = False
         self._defaults = {setting.name: setting.default for setting in _SETTINGS.values()}
+        self._defaults |= {name: value for name, value in user_settings if name in QUOTA_NAMES}
         self._session_values = dict(self._defaults)
         self._local_values: dict[str, str] = {}
         self._reported_values: dict[str, str] = {}
@@ -176,6 +185,9 @@ class Settings:
     def set_value(self, name: str, value: str | None, is_local: bool = False) -> None:
         """A `value` of None resets the setting. A local value lasts until the end of the transaction."""
         setting = _find_setting(name)
+        if setting.name in QUOTA_NAMES:
+            message = f'permission denied to set parameter "{setting.name}"; an admin sets it with ALTER ROLE'
+            raise PostgresError(SqlState.INSUFFICIENT_PRIVILEGE, message)
         if setting.normalize is None:
             raise PostgresError(SqlState.CANNOT_CHANGE_PARAMETER, f'parameter "{setting.name}" cannot be changed')
         if (setting.name, value) == (READ_ONLY_SETTING, None) and self.values[setting.name] == "on":

@@ -7,6 +7,7 @@ from scramp import ScramException, ScramMechanism
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import Gateway, User
+from draftmark.gateway.request_settings import QUOTA_NAMES
 from draftmark.gateway.users import is_too_long
 from draftmark.protocols.postgres import backend
 from draftmark.protocols.postgres.connection import Connection
@@ -101,7 +102,8 @@ async def _read_password_message(connection: Connection) -> bytes:
 
 def collect_settings(startup: Startup, user: User) -> dict[str, str]:
     """Return the initial settings: the user's, then those of `options`, then the other startup parameters."""
-    settings = _APPLICATION_DEFAULTS.get(startup.parameters.get("application_name", ""), {}) | dict(user.settings)
+    settings = _APPLICATION_DEFAULTS.get(startup.parameters.get("application_name", ""), {})
+    settings = settings | {name: value for name, value in user.settings if name not in QUOTA_NAMES}
     options, offset = startup.parameters.get("options", "").strip(), 0
     while match := _OPTION.match(options, offset):
         settings[match[1].replace("-", "_")] = re.sub(r"\\(.)", r"\1", match[2])
