@@ -59,7 +59,9 @@ def test_user_cannot_change_its_quotas(cluster, session, create_user):
             assert_error(user_session.post_query(sql), 403, "forbidden")
         assert_error(user_session.post_query("SELECT 1", **{name.split(".")[1]: 9}), 400, "invalid_request")
         with pytest.raises(psycopg.OperationalError, match="permission denied to set"):
-            connect_user(cluster, user, options=f"-c {name}=9")
+            psycopg.connect(
+                cluster.gateways[0].postgres_url, user=user, password="first phrase", options=f"-c {name}=9"
+            )
         with connect_user(cluster, user) as connection:
             for sql in (f"SET {name} = 9", f"SET LOCAL {name.upper()} = 9", f"RESET {name}"):
                 with pytest.raises(psycopg.errors.InsufficientPrivilege):
