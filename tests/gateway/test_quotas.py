@@ -81,7 +81,9 @@ def test_exhausted_scan_quota_refuses_scans_but_not_models_or_other_users(sessio
         assert_error(responses[-1], 429, "overloaded", f'{CORES} = 0.001 of "{user}"')
         export = each.post_query(f"SELECT cost FROM {shipments_table}", timeout_ms=2000)
         assert_error(export, 429, "overloaded", CORES)
-        answer = each.run_query(f"SELECT AVG(cost) FROM {shipments_table}", max_error=0, timeout_ms=2000)
+        answer = each.run_query(
+            f"SELECT AVG(cost) FROM {shipments_table} WHERE weight > 99", max_error=0, timeout_ms=2000
+        )
         assert (answer["rows_scanned"], answer["max_error_met"]) == (0, False)
     expected_rows = session.run_query(scan + " ORDER BY 1", mode="exact")["rows"]
     session.run_query(f"ALTER ROLE {user} SET {CORES} = 1")

@@ -21,7 +21,7 @@ from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult, User
 from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.explanation import explain_estimates
 from draftmark.gateway.metrics import GatewayMetrics
-from draftmark.gateway.query_log_source import QueryLogSource
+from draftmark.gateway.query_log_source import QueryLogSource, convert_entries
 from draftmark.gateway.result_cache import ResultCache
 from draftmark.gateway.scanner import RowScope, ScanJob
 from draftmark.gateway.select_driver import run_array_work, run_select
@@ -72,7 +72,8 @@ class PlannedQuery:
             message = f"{QUERY_LOG_TABLE.name} has no earlier states, so a query of it takes no as_of"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         self.backlog_entry.release()
-        start_time, entries = time.monotonic(), await list_queries(user)
+        start_time = time.monotonic()
+        entries = await asyncio.to_thread(convert_entries, await list_queries(user))
         arrival_time = self.arrival_time + time.monotonic() - start_time
         return dataclasses.replace(self, log_entries=entries, arrival_time=arrival_time)
 

@@ -13,9 +13,15 @@ from draftmark.sql.execution.row_sources import RowSource
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 
 
+def convert_entries(entries: pa.Table) -> pa.Table:
+    """Return the result of SHOW QUERIES in the types of stored rows, in which a boolean is a text."""
+    columns = [each.cast(pa.string()) if each.type == pa.bool_() else each for each in entries.columns]
+    return pa.table(columns, entries.column_names).cast(QUERY_LOG_TABLE.to_arrow()).combine_chunks()
+
+
 @dataclass(frozen=True)
 class QueryLogSource:
-    entries: pa.Table  # As SHOW QUERIES returns them.
+    entries: pa.Table  # From `convert_entries`.
     stored_source: RowSource  # Of the query's other tables.
     table_name: str
 
@@ -42,5 +48,4 @@ class QueryLogSource:
         return replace(self, stored_source=self.stored_source.get_table_source(table_name), table_name=table_name)
 
     def _list_chunks(self) -> list[pa.Table]:
-        """Return the entries in the types of stored rows."""
-        return [self.entries.cast(QUERY_LOG_TABLE.to_arrow()).combine_chunks()] if self.entries.num_rows else []
+        return [self.entries] if self.entries.num_rows else []
