@@ -32,6 +32,7 @@ def test_log_is_filtered_grouped_and_ordered_and_hides_other_users(cluster, sess
     user_session.post_query("SELECT * FROM absent")
     session.run_query("SELECT 2")
     with connect_user(cluster, user) as connection:
+        connection.execute("SET draftmark.answer_columns = off")
         sql = "SELECT sql, max_error_met, error FROM draftmark_queries WHERE sql NOT LIKE %s ORDER BY started_at DESC"
         expected_rows = [("SELECT * FROM absent", None, "forbidden"), ("SELECT 1", True, None)]
         assert connection.execute(sql, ["%draftmark%"], prepare=True).fetchall() == expected_rows
@@ -57,7 +58,7 @@ def test_view_and_join_show_each_reader_its_own_current_entries(session, user, u
     assert user_session.run_query(filtered)["rows"] == []
     user_session.run_query("SELECT 3")
     user_session.run_query("SELECT 3")
-    assert user_session.run_query(joined)["rows"] == [["sales", 2, 2, 2]]
+    assert user_session.run_query(joined)["rows"] == [["sales", 2, 2, 2, False]]
     assert user_session.run_query(filtered, mode="exact")["rows"] == [["sales"]]
     session.run_query(f"CREATE TABLE {copy} AS SELECT * FROM draftmark_queries WHERE user_name = '{user}'")
     assert session.run_query(f"SELECT COUNT(*) FROM {copy} WHERE sql = 'SELECT 3'", mode="exact")["rows"][0][0] == 2

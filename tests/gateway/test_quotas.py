@@ -46,6 +46,7 @@ def test_members_share_the_query_rate_of_a_role_on_all_gateways(cluster, session
         with pytest.raises(psycopg.errors.InsufficientResources, match=RATE):
             connection.execute("SELECT COUNT(*) FROM draftmark_queries")
         session.run_query(f"REVOKE {role} FROM {bob}")
+        connection.execute("SET draftmark.answer_columns = off")
         assert connection.execute("SELECT DISTINCT error FROM draftmark_queries").fetchall() == [("overloaded",)]
     session.run_query(f"ALTER ROLE {role} RESET {RATE}")
     ann_sessions[1].run_query("SELECT 1")

@@ -128,6 +128,7 @@ class Catalog:
     async def get_table(self, name: str, timeout_s: float) -> TableSchema:
         if name not in self.tables or not self.has_lease():
             await self.refresh(timeout_s)
+        self.relations.refuse_query_log(name)
         if name in self.relations.views:
             raise build_unsupported_error(f'this request for view "{name}"', "it needs a table")
         if name not in self.tables:

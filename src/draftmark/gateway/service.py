@@ -46,6 +46,7 @@ from draftmark.gateway.queries import (
     label_result,
 )
 from draftmark.gateway.query_log import QUERIES_SCHEMA, QueryLog
+from draftmark.gateway.quotas import QuotaEnforcer
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.roles import ROLES_SCHEMA, describe_roles
 from draftmark.gateway.scan_planner import ScanPlanner
@@ -99,6 +100,7 @@ from draftmark.sql.parsing.table_definitions import alter_table
 from draftmark.sql.planning.assignments import bind_insert, describe_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
 from draftmark.sql.planning.stages import is_export
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import ViewDefinition
 from draftmark.ticks import convert_to_microseconds, format_watermark
 
@@ -133,6 +135,7 @@ class GatewayService:
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._health = HealthMonitor(context)
         self._query_log = QueryLog(context)
+        self._quotas = QuotaEnforcer(context)
         self._streams = StreamPositions(context)
         self.metrics.registry.register(self._streams)
         scanner = ShardScanner(context, self._shard_client, self._admission.serves_other_estimates)
@@ -296,7 +299,10 @@ class GatewayService:
         resolved = await self._resolve_select(
             statement.select if isinstance(statement, Explain) else statement, user, timeout_s, is_read
         )
+        user, reads_log = self._authenticator.update_rights(user), False
+        quotas = self._authenticator.get_role_graph().list_quotas(user)
         for each in resolved.schemas:
+            reads_log |= each is QUERY_LOG_TABLE
             if each.first_tick:
                 arrival_time += await self._replacer.wait_for_first_tick(each, request, backlog_entry)
         select, now, first_request = resolved.select, request.now or datetime.now(UTC), request
@@ -310,7 +316,11 @@ class GatewayService:
             query = PlannedQuery(
                 request, schema, plan, plan_scan, arrival_time, backlog_entry, clock_value, tuple(others)
             )
-            run = self._exporter.export_rows if is_export(plan.stage) else self._query_runner.run_query
+            is_streamed = is_export(plan.stage) and schema is not QUERY_LOG_TABLE
+            run = self._exporter.export_rows if is_streamed else self._query_runner.run_query
+            if reads_log:
+                query = await query.load_log_entries(self._query_log.list_queries, user)
+                schemas = [each for each in schemas if each is not QUERY_LOG_TABLE]
             try:
                 result = await (self._query_runner.explain_query if isinstance(statement, Explain) else run)(query)
             except DraftmarkError as error:
@@ -319,6 +329,8 @@ class GatewayService:
             return result
 
         try:
+            if quotas:
+                return await self._quotas.run_query(quotas, self._choose_main_table, resolved, request, now, run_query)
             return await self._choose_main_table(resolved, request, now, run_query)
         except DraftmarkError:
             if not await self._replacer.has_replaced_table(resolved.schemas):
@@ -606,6 +618,8 @@ class GatewayService:
                 return await self._deleter.truncate_table(schema, request, deadline)
             await self._catalog.get_table(statement.table_name, timeout_s)
             select, schemas, _ = await self._resolve_select(statement.count_query, user, timeout_s)
+            if QUERY_LOG_TABLE in schemas:
+                raise DraftmarkError(ErrorCode.UNSUPPORTED, f"DELETE cannot read {QUERY_LOG_TABLE.name}")
             schemas.sort(key=lambda schema: schema.name != statement.table_name)
             # The shards apply a tombstone to stored values, so its predicate has no generated column.
             inlined = [replace(schema, unmodeled_columns=schema.generated_columns) for schema in schemas]
