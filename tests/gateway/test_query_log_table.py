@@ -42,7 +42,7 @@ def test_log_is_filtered_grouped_and_ordered_and_hides_other_users(cluster, sess
         "SELECT user_name, mode, COUNT(*) FROM draftmark_queries WHERE started_at > now() - INTERVAL '1 hour' "
         f"AND user_name IN ('{user}', 'draftmark') AND sql IN ('SELECT 1', 'SELECT 2') GROUP BY 1, 2 ORDER BY 1 DESC"
     )
-    assert user_session.run_query(sql, mode="model")["rows"] == [[user, "exact", 1, 1, 1]]
+    assert user_session.run_query(sql, mode="model")["rows"] == [[user, "exact", 1, 1, 1, False]]
     assert list(dict.fromkeys(row[0] for row in session.run_query(sql)["rows"])) == [user, "draftmark"]
 
 
