@@ -31,7 +31,7 @@ def test_roles_and_owners_are_restored(source_cluster, target_cluster, source, t
     with connect(target_cluster.gateways[0].http_url, "ann:a long phrase") as ann:
         assert read_ids(ann, "events") == list(range(100))
         assert ann.query("SELECT COUNT(*) FROM events").confidence == 0.99
-        assert ann.query("SELECT * FROM logged_users").table.to_pylist() == [{"user_name": "ann"}]
+        assert ann.query("SELECT * FROM logged_users").table["user_name"].to_pylist() == ["ann"]
     with Session(target_cluster.gateways[0].http_url, "eve:a long phrase") as eve:
         eve.run_query("SELECT 1")
         assert_error(eve.post_query("SELECT 1"), 429, "overloaded", "draftmark.max_queries_per_s")
