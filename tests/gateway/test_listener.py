@@ -71,3 +71,29 @@ def test_every_connection_of_a_batch_uses_tls(tmp_path):
         await listener.close()
 
     uvloop.run(run())
+
+
+def test_closed_tls_connection_delivers_its_buffer_after_the_default_shutdown_timeout(tmp_path, monkeypatch):
+    """uvloop has the same default as asyncio, 30 s, but as a compiled constant."""
+    monkeypatch.setattr(asyncio.constants, "SSL_SHUTDOWN_TIMEOUT", 0.01)
+    tls, content = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"]), bytes(32 << 20)
+    is_closed = asyncio.Event()
+
+    class SendingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.write(content)
+            transport.close()
+            is_closed.set()
+
+    async def run():
+        listener = Listener(SendingProtocol, create_server_context(tls))
+        port = await listener.start("127.0.0.1", 0)
+        context = ssl.create_default_context(cafile=tls.ca_file)
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=context)
+        await is_closed.wait()
+        await asyncio.sleep(2 * asyncio.constants.SSL_SHUTDOWN_TIMEOUT)  # The loop runs timers in order.
+        assert len(await reader.read()) == len(content)
+        writer.close()
+        await listener.close()
+
+    asyncio.run(run())

@@ -12,6 +12,7 @@ from contextlib import suppress
 from functools import partial
 
 from draftmark.protocols.connection_limit import Evictor, UnauthenticatedConnections
+from draftmark.protocols.http.connection import IDLE_TIMEOUT_S
 from draftmark.tasks import cancel_tasks
 
 _BACKLOG_LENGTH = 4096
@@ -68,8 +69,12 @@ class Listener:
 
     async def _attach_connection(self, connection: socket.socket, evict: Evictor) -> None:
         loop = asyncio.get_running_loop()
+        # A closed TLS connection discards its unsent output after this timeout, by default 30 s.
+        timeout_s = IDLE_TIMEOUT_S if self._ssl_context else None
         try:
-            await loop.connect_accepted_socket(self._create_protocol, connection, ssl=self._ssl_context)
+            await loop.connect_accepted_socket(
+                self._create_protocol, connection, ssl=self._ssl_context, ssl_shutdown_timeout=timeout_s
+            )
         except OSError:  # The client disconnected, or failed the TLS handshake.
             connection.close()
         finally:
