@@ -10,9 +10,9 @@ from draftmark.node import replacements
 from tests.keys.feed import run_feed
 
 
-@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="a shard reports a tick only after its key lookups")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard reports a tick only after its key lookups")
 def test_slow_key_lookup_does_not_delay_another_table(tmp_path, monkeypatch):
-    is_started, may_continue = asyncio.Event(), asyncio.Event()
+    is_started, may_continue, outcomes = asyncio.Event(), asyncio.Event(), []
     build_entries = replacements._Resolution.build_entries
 
     async def wait_and_build_entries(resolution):
@@ -29,9 +29,10 @@ def test_slow_key_lookup_does_not_delay_another_table(tmp_path, monkeypatch):
         await is_started.wait()
         request = QueryRequest("SELECT COUNT(*) FROM other", mode="exact", timeout_ms=3000, allow_partial=False)
         try:
-            result = await feed.gateway.execute_statement(request, feed.user)
-        finally:
-            may_continue.set()
-        assert result.table[0].to_pylist() == [1]
+            outcomes.append((await feed.gateway.execute_statement(request, feed.user)).table[0].to_pylist())
+        except DraftmarkError as error:
+            outcomes.append(error.message)
+        may_continue.set()
 
     run_feed(tmp_path, scenario)
+    assert outcomes == [[1]]
