@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.query_shapes import list_controls, substitute_measures
+from draftmark.model.coding.lossless_tiers import choose_lossless_tiers
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.learned_controls import (
     LearnedMeasure,
@@ -18,7 +19,7 @@ from draftmark.model.fitting.learned_controls import (
     add_learned_values,
     list_measures,
 )
-from draftmark.model.fitting.planning import create_counting_plan
+from draftmark.model.fitting.planning import create_counting_plan, create_delta_plan
 from draftmark.sql.aggregation import And, RangeCondition, RowExpression
 from tests.model.model_helpers import infer_table
 from tests.model.model_sets import STATE_NAMES, build_model_set
@@ -81,3 +82,15 @@ def test_only_an_overflow_in_a_passing_row_marks_the_rows_as_undefined(limit, ex
         measure = LearnedMeasure(condition, RowExpression("*", sql_type, None, (column, column)))
         (rows,) = add_learned_values([measure], [pa.table({"x": [3, 2**40]})])
         assert (rows[1].to_pylist(), rows[2].to_pylist()) == (expected, [marker] * 2)
+
+
+def test_preferred_set_keeps_unrounded_totals_before_larger_strata():
+    ids = np.arange(1000)
+    columns = {"kind": pa.array((ids % 2).astype(str)), "lane": pa.array((ids % 50).astype(str)), "x": pa.array(ids)}
+    schema, rows = infer_table(columns, "kind", "lane")
+    plan = create_delta_plan(create_counting_plan(schema, rows, SETTINGS), 1, SETTINGS)
+    synopsis = fit_synopsis(schema, plan, [rows], 0)
+    lane_tiers = set(synopsis.stratum_sets[2].tiers)
+    share = 4 * 151 / (200_000 * schema.raw_row_bytes)  # A sum and two extremes of each lane take 150 values.
+    assert lane_tiers.isdisjoint(choose_lossless_tiers(synopsis, share))
+    assert choose_lossless_tiers(synopsis, share, (("lane",),)) == lane_tiers

@@ -10,7 +10,7 @@ import xxhash
 
 from draftmark.model.coding.entropy import Coder
 from draftmark.model.coding.envelope import SYNOPSIS_MAGIC, create_corruption_error, pack_envelope, unpack_envelope
-from draftmark.model.coding.lossless_tiers import choose_lossless_tiers
+from draftmark.model.coding.lossless_tiers import SetColumns, choose_lossless_tiers
 from draftmark.model.coding.reference import Reference, create_reference, decode_reference, encode_reference
 from draftmark.model.coding.samples import SAMPLE_TYPES, choose_block_size, decode_sample, encode_sample
 from draftmark.model.coding.tables import code_concatenated_tables
@@ -65,7 +65,13 @@ class _Header(msgspec.Struct, array_like=True):
     sample_block_row_count: int | None = None  # None: one block.
 
 
-def encode_synopsis(synopsis: Synopsis, precision: Precision, seed: int, reference: Reference | None = None) -> bytes:
+def encode_synopsis(
+    synopsis: Synopsis,
+    precision: Precision,
+    seed: int,
+    reference: Reference | None = None,
+    preferred_sets: SetColumns = (),
+) -> bytes:
     """Return a message, or without `reference` a self-contained file.
 
     Rounding errors are independent only if `seed`, in [0, 2**64), differs between all synopses that are ever added.
@@ -73,7 +79,7 @@ def encode_synopsis(synopsis: Synopsis, precision: Precision, seed: int, referen
     if not all(0 <= value < math.inf for value in precision):
         raise ValueError(f"precision must be finite and at least 0, but is {precision}")
     shared = reference or create_reference(synopsis)
-    header, encoder = _create_header(synopsis, precision, seed, shared), Coder()
+    header, encoder = _create_header(synopsis, precision, seed, shared, preferred_sets), Coder()
     encode_sample(encoder, synopsis.schema, synopsis.sample, header.sample_block_row_count)
     _code_tables(encoder, synopsis, header, shared)
     return pack_envelope(SYNOPSIS_MAGIC, header, encoder, b"" if reference else shared.data)
@@ -121,12 +127,14 @@ def _code_tables(coder: Coder, synopsis: Synopsis, header: _Header, reference: R
         code_concatenated_tables(coder, list(parts))
 
 
-def _create_header(synopsis: Synopsis, precision: Precision, seed: int, reference: Reference) -> _Header:
+def _create_header(
+    synopsis: Synopsis, precision: Precision, seed: int, reference: Reference, preferred_sets: SetColumns
+) -> _Header:
     shared, sample = reference.header, synopsis.sample
     sample_layout = {
         name: (SAMPLE_TYPES.index(each.type), each.null_count > 0) for name, each in sample.columns.items()
     }
-    lossless_tiers = choose_lossless_tiers(synopsis, precision.lossless_share)
+    lossless_tiers = choose_lossless_tiers(synopsis, precision.lossless_share, preferred_sets)
     rounded_sets = {
         each.columns
         for each in synopsis.stratum_sets

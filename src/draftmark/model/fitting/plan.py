@@ -13,6 +13,8 @@ from draftmark.model.synopsis.structure import Structure
 
 NO_STRUCTURE = Structure(0, ())
 
+_MAX_DETAILED_STRATUM_COUNT = 512
+
 
 class Resolution(msgspec.Struct, frozen=True, array_like=True):
     """The detail of a tier. The default has only row counts. Widths are items of `time_buckets.WIDTHS`."""
@@ -51,6 +53,11 @@ class SetPlan(msgspec.Struct, frozen=True, eq=False, dict=True):
     tiers: tuple[TierPlan, ...]
     default: Resolution  # Of the strata that are in no tier.
     learned_width: int = 0  # Of a learned set: no tier has wider totals.
+
+    @property
+    def is_detailed(self) -> bool:
+        """Whether the set is learned, and small enough for unrounded totals and for time buckets in deltas."""
+        return self.learned_width > 0 and sum(tier.codes.shape[1] for tier in self.tiers) <= _MAX_DETAILED_STRATUM_COUNT
 
     def list_codes(self) -> np.ndarray:
         """Return the codes of the strata of all tiers."""

@@ -31,7 +31,6 @@ _MAX_PILOT_VALUE_COUNT = 10_000_000
 _MAX_KNOWN_VALUE_COUNT = 1 << 17  # Of one dictionary. Further values are new strata in every synopsis.
 _MAX_PAIR_SET_COUNT = 6
 _MAX_LEARNED_PAIR_COUNT = 16_384  # In the pilot. Every report has an entry for each pair, outside the budget.
-_MAX_LEARNED_DELTA_STRATUM_COUNT = 512  # The deltas of a larger learned set have no time buckets.
 _PILOT_SALT = 0x70696C6F74 << 24
 
 
@@ -156,7 +155,7 @@ def create_delta_plan(plan: Plan, host_count: int, settings: FittingSettings) ->
         resolution = Resolution(has_sums=has_sums, has_extremes=has_sums) if set_plan.columns else table
         if is_full or len(set_plan.columns) < 2:
             tier = TierPlan(set_plan.list_codes(), resolution)
-            if is_full and set_plan.learned_width and tier.codes.shape[1] <= _MAX_LEARNED_DELTA_STRATUM_COUNT:
+            if is_full and set_plan.is_detailed:
                 tier = replace(tier, resolution=replace(resolution, totals_width=set_plan.learned_width, has_sums=True))
             sets.append(SetPlan(set_plan.columns, (tier,), resolution))
     sketches = tuple(each for each in plan.sketches if is_full and not each.key_column)

@@ -89,7 +89,9 @@ def encode_under_plan(synopsis: Synopsis, shared: SharedPlan, precision: Precisi
     own, planned = synopsis.schema, shared.reference.header.schema if shared.reference else synopsis.schema
     if (own.columns, own.unmodeled_columns) == (planned.columns, planned.unmodeled_columns):
         synopsis = replace(synopsis, schema=planned)
-    return encode_synopsis(synopsis, precision, seed, shared.reference)
+    detailed_sets = [each.columns for each in shared.plan.stratum_sets if each.is_detailed]
+    preferred_sets = ((), *detailed_sets) if detailed_sets else ()  # The table's totals never lose to a learned set.
+    return encode_synopsis(synopsis, precision, seed, shared.reference, preferred_sets)
 
 
 def add_reports(
