@@ -128,6 +128,29 @@ def test_witness_acknowledges_a_later_view_only_after_its_lease(tmp_path, monkey
     run_scenario(tmp_path, scenario)
 
 
+def test_view_is_not_copied_after_an_outage_that_began_during_the_wait_for_leases(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        has_failed_read, read_entry = asyncio.Event(), cluster.coordinator.read_entry
+
+        async def fail_read(key):
+            if key != VIEW_KEY:
+                return await read_entry(key)
+            has_failed_read.set()
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "no quorum")
+
+        async def start_outage(*_):
+            monkeypatch.setattr(cluster.coordinator, "read_entry", fail_read)
+
+        monkeypatch.setattr("draftmark.controller.publisher._MAX_CONTACT_AGE_S", -1)
+        monkeypatch.setattr("draftmark.controller.publisher.wait_for_lease_expiry", start_outage)
+        monkeypatch.setattr("draftmark.controller.publisher.LeasePolicy.may_grant_lease", lambda *_: True)
+        await asyncio.wait_for(has_failed_read.wait(), TIMEOUT_S)
+        assert decode_view((await read_entry(VIEW_KEY)).value, ViewRecord).lease == "revoked"
+        await wait_until(lambda: has_lease(cluster.views))
+
+    run_scenario(tmp_path, scenario)
+
+
 def test_view_is_copied_to_a_witness_of_the_previous_one(tmp_path, monkeypatch):
     async def scenario(cluster):
         await stop_publishing(cluster, cluster.views, monkeypatch)

@@ -382,7 +382,7 @@ class Publisher:
             while not self._is_prefetched(staged[1].digest) and time.monotonic() < deadline_s:
                 await self._demand_changed.wait(0.1)
             timer.end_stage("prefetch")
-        if VIEW_KEY not in self._revisions or time.monotonic() - self._issued_at_s > _MAX_CONTACT_AGE_S:
+        if VIEW_KEY not in self._revisions:
             await self._read_view_record()
         if self._view_record is None:
             await self._require_awaited_shards(manifest)
@@ -390,6 +390,8 @@ class Publisher:
             await self._write_view_record(msgspec.structs.replace(self._view_record, lease="revoked"))
             await wait_for_lease_expiry(self._context.coordinator, self._revisions[VIEW_KEY])
             timer.end_stage("lease")
+        if time.monotonic() - self._issued_at_s > _MAX_CONTACT_AGE_S:
+            await self._context.coordinator.read_entry(VIEW_KEY)
         record = ViewRecord(tick, staged[1])
         await self._copy_view(encode_view(record), tick, manifest)
         self._copied = staged
