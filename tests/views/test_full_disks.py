@@ -319,7 +319,10 @@ def test_replicas_leave_a_node_that_stays_full(tmp_path, free_bytes):
 @with_cluster
 async def test_node_with_little_space_flushes_its_rows_and_deletes_their_log_early(cluster, monkeypatch, free_bytes):
     def has_little_pending():
-        log_bytes = sum(path.stat().st_size for path in (cluster.directory / "a/wal").iterdir())
+        try:
+            log_bytes = sum(path.stat().st_size for path in (cluster.directory / "a/wal").iterdir())
+        except FileNotFoundError:  # The node is deleting a segment.
+            return False
         return max(cluster.hosts["a"].get_store(0).unflushed_bytes, log_bytes) < MB
 
     monkeypatch.setattr(hosted_replica, "CHECKPOINT_INTERVAL_S", 3600)
