@@ -1,0 +1,42 @@
+# Accuracy at 60 TB
+
+**Problem.** Nobody had measured 940 billion rows on 500 hosts, within a gateway's 16 GB.
+
+**Decision.** `benchmarks.large_table` simulates it. Its first run showed that such a table lost nearly all of its grids, through
+three limits that assumed that files share no buckets. They are corrected.
+
+## Method
+
+The table has 2,350 copies of each of 400M `freight` rows. Grids are multiplied, and each copy is sampled independently, so the sample has
+its real size and variance. Plans, limits, the byte format, the choice of runs and their reduction are the product's.
+
+- A cell has the irregularity of its generated rows, and not of 2,350 times as many. That adds to the models' errors. The smallest scored lanes
+  have a few hundred generated rows in a day, so **the figure by lane is pessimistic**, by an amount that was not measured.
+- 50 fits stand for 1,880 windows. The controller's additions are not simulated. By their limits, about 130 files would remain, and take about
+  1 GB more than the 50, since each repeats the buckets that it touches (computed).
+- The newest 500M rows, or 0.05%, would be deltas, which have no bins.
+
+## What was wrong
+
+| Limit | Effect | Now |
+|---|---|---|
+| A plan divided 280M values among its 1,570 windows. | 0.18M values a window, although windows share their buckets | It divides them among at most 48. |
+| A file had its rows' share of the table's values. | Each window was coarsened at once. | A file may have a twelfth of them. |
+| Each input of an addition had its rows' share of the sum's limit. | Additions would have coarsened again. | Only the partial sum is reduced. |
+| Coarsening dropped bins whose buckets were wider than it would have chosen. | 7 lanes kept bins | It keeps them, in their buckets. |
+
+| Seed 7, budget 20M | Certified: 0.1%+ / 0.01%+ of the rows | By lane, within 2% | Gateway, GB | CPU, ms |
+|---|---|---|---|---|
+| Before | 87.9 / 65.9 | 33.1 | 5.9 | 34 |
+| ... with windows of 9 billion rows | 90.6 / 71.0 | 37.6 | 7.8 | 29 |
+| **With the four changes** | 95.7 / 83.2 | 41.8 | 6.4 | 15 |
+
+The changes were not measured separately. The estimator also became faster between the first row and the last.
+
+## What remains
+
+- **The figure by lane misses by far.** The lanes with 95% of the rows are about 10,000, and the smallest have about 100 sampled rows a day.
+  Only 2,100 lanes have bins, and half of those have four for each column. The ladder spends its values on time buckets of the largest lanes.
+  A set of 32 bins for each lane and day would take about 40M values a day. A plan that follows the workload could choose that.
+- The gateway uses 6.4 of the 11.2 GB at which it aims. It merges the newest files into one run, whose limit then halves their sample.
+- The sample gets only half of the files' bytes, since its rate reserves one entry a stratum for each window, which additions remove.
