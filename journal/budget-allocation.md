@@ -22,8 +22,28 @@ Seed 11, which no tuning used at this size; 400 ad hoc queries. Coverage is 99.2
 | 4M | 52.0 / 78.6; 86.8 / 97.2 | 1.07M | 52.1 / 80.2; 87.0 / 97.4 | 0.82M | 39.6 / 53.9; 71.2 / 90.6 |
 | 20M | 52.7 / 81.3; 87.2 / 98.0 | 1.62M | 52.6 / 81.3; 87.2 / 97.9 | 1.47M | 40.4 / 56.2; 72.7 / 92.1 |
 
-So the same certified share of large cells takes about 40% fewer rows. A query took 3.5 to 3.9 ms of CPU up to a budget of 2M, from SQL
+So the same certified share of large cells takes 35 to 45% fewer rows. A query took 3.5 to 3.9 ms of CPU up to a budget of 2M, from SQL
 text to table, against 4.2 to 5.1 ms before. That is one run each, on a loaded Intel host.
+
+Settled tables of 20M rows, seed 31, at the full budget: `freight` went from 74.6 / 99.7; 97.5 / 99.8 to 74.7 / 99.7; 97.4 / 99.8, and
+`shipments_2` from 74.4 / 98.1; 95.4 / 99.9 to 74.3 / 98.1; 95.8 / 99.9. The other two tables were not run again.
+
+### 4 billion rows on 500 hosts
+
+**The share within 2% still misses the required 85 at the default budget.** Seed 11 also chose the last options of the tables below.
+
+| Budget | Mean rows read | Result | CPU, ms: mean; p99 |
+|---|---|---|---|
+| 1.5M | 0.7M | 48.1 / 62.0; 75.6 / 89.5 | 5.5; 19 |
+| 6M | 2.5M | 53.6 / 74.2; 81.5 / 95.2 | 12; 73 |
+| **20M, the default** | 6.3M | 55.6 / 78.8; **84.1** / 97.0 | 29; 141 |
+| 40M | 8.6M | 55.9 / 79.9; 84.7 / 97.5 | 35; 237 |
+| None | 10.9M | 56.1 / 80.4; 85.1 / 97.7 | 39; 316 |
+
+Coverage is 99.1 or more. The sample alone gives 48.7 / 60.3; 74.3 / 91.3 at 20M. The stream ran with `--one-reporter`, so its traffic was not
+measured again. About 0.4 points come from a corrected simulation: it had rounded windows up beyond a file's limit, which thinned the newest
+plan's sample from 3.0 to 2.7%. The largest remaining losses are lanes without bins (8.7 points with all queries by lane), and queries by
+pair (3.0), most of which have no sums.
 
 ## Where the misses are
 

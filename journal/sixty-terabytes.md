@@ -33,6 +33,9 @@ its real size and variance. Plans, limits, the byte format, the choice of runs a
 
 The changes were not measured separately. The estimator also became faster between the first row and the last.
 
+On seed 11, which no tuning used, the result is 96.1 / 83.9 and 46.7; [the benchmarks](../docs/benchmarks.md#60-tb) divide it by age. The
+sample alone was not scored; the first row above, in which few strata have bins, is close to it.
+
 ## What remains
 
 - **The figure by lane misses by far.** The lanes with 95% of the rows are about 10,000, and the smallest have about 100 sampled rows a day.

@@ -6,6 +6,8 @@ about 1M sampled rows a query.
 **Decision.** No mixture. Five small changes to the estimator, and half as many grid values again on many hosts, meet the
 certified shares. **The share within 2% at 4 billion rows is 84.9, where 85 is required, and needs a budget of 20M rows.**
 
+[The allocation](budget-allocation.md) and parts of the regression were replaced later.
+
 A figure is "certified; within 2%". A pair is the percentage of cells with 10,000+ / 100,000+ rows, mean per ad hoc query.
 Each is one draw of the sample. Between two draws or two plans, the share within 2% moves by about half a point.
 
