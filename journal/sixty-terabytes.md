@@ -16,6 +16,10 @@ its real size and variance. Plans, limits, the byte format, the choice of runs a
   1 GB more than the 50, since each repeats the buckets that it touches (computed).
 - The newest 500M rows, or 0.05%, would be deltas, which have no bins.
 
+**The check** was small: 20M rows under a budget of 100 MB, once generated in full and once as four copies of 5M. The certified shares were
+22.6 / 16.9 and 22.2 / 16.6, and by lane 11.4 and 8.6 were within 2%. The copies got up to half as many sampled rows again, since they have
+fewer distinct strata. It does not test a multiplicity of thousands. `tests/model/test_large_tables.py` checks the copies' inclusion probabilities.
+
 ## What was wrong
 
 | Limit | Effect | Now |
@@ -34,7 +38,7 @@ its real size and variance. Plans, limits, the byte format, the choice of runs a
 The changes were not measured separately. The estimator also became faster between the first row and the last.
 
 On seed 11, which no tuning used, the result is 96.1 / 83.9 and 46.7; [the benchmarks](../docs/benchmarks.md#60-tb) divide it by age. The
-sample alone was not scored; the first row above, in which few strata have bins, is close to it.
+sample alone was not scored.
 
 ## What remains
 
