@@ -76,15 +76,14 @@ def test_exhausted_scan_quota_refuses_scans_but_not_models_or_other_users(sessio
     user, user_sessions = create_user()
     session.run_query(f"ALTER ROLE {user} SET {CORES} = 0.001")
     scan = f"SELECT lane, percentile_cont(0.5) WITHIN GROUP (ORDER BY cost) FROM {shipments_table} GROUP BY 1"
+    estimate = f"SELECT AVG(cost) FROM {shipments_table} WHERE weight > 99"
     for each in user_sessions:
         # Each scan costs over 10 ms, which the quota repays in over 10 s.
         responses = [each.post_query(scan, mode="exact", timeout_ms=5000) for _ in range(3)]
         assert_error(responses[-1], 429, "overloaded", f'{CORES} = 0.001 of "{user}"')
         export = each.post_query(f"SELECT cost FROM {shipments_table}", timeout_ms=2000)
         assert_error(export, 429, "overloaded", CORES)
-        answer = each.run_query(
-            f"SELECT AVG(cost) FROM {shipments_table} WHERE weight > 99", max_error=0, timeout_ms=2000
-        )
+        answer = each.run_query(estimate, max_error=0, timeout_ms=2000)
         assert (answer["rows_scanned"], answer["max_error_met"]) == (0, False)
     expected_rows = session.run_query(scan + " ORDER BY 1", mode="exact")["rows"]
     session.run_query(f"ALTER ROLE {user} SET {CORES} = 1")

@@ -22,6 +22,7 @@ from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.explanation import explain_estimates
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.query_log_source import QueryLogSource, convert_entries
+from draftmark.gateway.quotas import get_scan_quotas
 from draftmark.gateway.result_cache import ResultCache
 from draftmark.gateway.scanner import RowScope, ScanJob
 from draftmark.gateway.select_driver import run_array_work, run_select
@@ -207,7 +208,9 @@ class QueryRunner:
         else:
             query.backlog_entry.release()
             result = await _execute_plan(query, ExactSource(self._engines, scope, job, {}), view.status)
-        if model_set is not None and query.log_entries is None:
+        # Other users share the cache, and a quota may have prevented the refinement that they would get.
+        is_shareable = query.log_entries is None and (result.max_error_met or not get_scan_quotas().accounts)
+        if model_set is not None and is_shareable:
             self._result_cache.put_result(view.tick, cache_key, result, len(request.sql), query.plan.reads_clock)
         return result
 

@@ -149,8 +149,10 @@ class ScanQuotas:
     @asynccontextmanager
     async def hold_scan(self, deadline: float, needs_slot: bool) -> AsyncIterator[None]:
         async with AsyncExitStack() as stack:
-            for account in self.accounts if needs_slot else ():
-                await _acquire_slot(stack, account, account.scan_slots, deadline)
+            for account in self.accounts:
+                if needs_slot:
+                    await _acquire_slot(stack, account, account.scan_slots, deadline)
+                await account.wait_for_balance(deadline)  # Before the scan takes a slot of the gateway's queue.
             yield
 
     @asynccontextmanager
