@@ -1,6 +1,7 @@
 """The quotas draftmark.max_queries_per_s and draftmark.max_scan_cores."""
 
 import asyncio
+import re
 import time
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -72,6 +73,10 @@ def test_user_cannot_change_its_quotas(cluster, session, create_user):
         assert_error(session.post_query(f"ALTER ROLE {user} SET {RATE} = {value}"), 400, "invalid_request", RATE)
 
 
+def read_cache_hits(session):
+    return re.findall(r"^draftmark_result_cache_hits_total.* (\S+)$", session.get("/metrics").text, re.MULTILINE)[0]
+
+
 def test_exhausted_scan_quota_refuses_scans_but_not_models_or_other_users(session, create_user, shipments_table):
     user, user_sessions = create_user()
     session.run_query(f"ALTER ROLE {user} SET {CORES} = 0.001")
@@ -83,8 +88,11 @@ def test_exhausted_scan_quota_refuses_scans_but_not_models_or_other_users(sessio
         assert_error(responses[-1], 429, "overloaded", f'{CORES} = 0.001 of "{user}"')
         export = each.post_query(f"SELECT cost FROM {shipments_table}", timeout_ms=2000)
         assert_error(export, 429, "overloaded", CORES)
-        answer = each.run_query(estimate, max_error=0, timeout_ms=2000)
-        assert (answer["rows_scanned"], answer["max_error_met"]) == (0, False)
+        cache_hits = read_cache_hits(each)
+        for _ in range(3):
+            answer = each.run_query(estimate, max_error=0, timeout_ms=2000)
+            assert (answer["rows_scanned"], answer["max_error_met"]) == (0, False)
+        assert read_cache_hits(each) == cache_hits, "other users would get the unrefined answer"
     expected_rows = session.run_query(scan + " ORDER BY 1", mode="exact")["rows"]
     session.run_query(f"ALTER ROLE {user} SET {CORES} = 1")
     assert user_sessions[0].run_query(scan + " ORDER BY 1", mode="exact")["rows"] == expected_rows
