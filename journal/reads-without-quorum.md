@@ -34,8 +34,11 @@ Three nodes, two gateways, up to 150,000 rows/s, and one client that alternated 
 once for 33 s. In seven outages every estimate was answered, with a median of 3 to 5 ms after one wait of a second, and `stale` from about 25 s on.
 In one, the gateways refused with 503. No watermark went back in 4,395 answers.
 
-In the fault test, which publishes about five views and changes the catalog about once a second, **both outages ended in refusals**. The promises held.
-In one, a gateway had a lease for the first 0.3 s, so a view was probably copied after the outage began. The controller's limit was then 100 ms, not 30.
+That refusal was probably a mistake of the first version: the controller read etcd before the wait for [leases](view-lease.md), not after it.
+With the read moved, all 16 outages of a second run were answered throughout, and no watermark went back in 5,353 answers.
+
+In the fault test, which publishes several views and changes the catalog about once a second, **all six outages ended in refusals**, three of them
+after that fix. The promises held. Two of the three began within 0.2 s after a change to the catalog, and the third while a query waited for a tick.
 
 ## What remains
 
