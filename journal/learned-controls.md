@@ -57,4 +57,5 @@ minute after any dashboard appears. That has not been run at scale.
 - The first version gained nothing under ingest (33% before and after), though 59% when settled. A retrained table had no plan for new rows, so its first
   deltas had the initial plan, and their sum with later ones lost the buckets. A successor now waits for that plan.
 - Three measures lowered the sampling rate from 18.6 to 12.6%, through the limit on a file's sampled values. Samples now omit the markers.
+- A measure listed its users by name, so whoever was given the name of a dropped user could confirm that user's literals. It now lists their ids.
 - A cache of column names by definition was removed: the bounds 1 and 1.0 are equal keys with different digests, so two hosts could disagree.

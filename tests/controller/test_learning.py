@@ -26,8 +26,8 @@ def create_measure(limit):
     return LearnedMeasure(RangeCondition("x", ((limit, None),)))
 
 
-def report_answers(learner, limit, wide_count=MIN_WIDE_ANSWER_COUNT, user_name="ann"):
-    learner.record_demand(ControlDemand("id", create_measure(limit), user_name, wide_count))
+def report_answers(learner, limit, wide_count=MIN_WIDE_ANSWER_COUNT, owner_id="ann"):
+    learner.record_demand(ControlDemand("id", create_measure(limit), owner_id, wide_count))
 
 
 def optimize_view(learner, view, tick, schema=SCHEMA):
@@ -52,13 +52,13 @@ def test_without_a_budget_only_optimize_table_learns():
 
 def test_each_user_must_repeat_a_measure_to_read_it():
     report_answers(learner := ControlLearner(), 1)
-    for user_name in ("bob", "eve"):
+    for owner_id in ("bob", "eve"):
         for limit in (1, 2):
-            report_answers(learner, limit, MIN_WIDE_ANSWER_COUNT - 1, user_name)
+            report_answers(learner, limit, MIN_WIDE_ANSWER_COUNT - 1, owner_id)
     view = optimize_view(learner, VIEW, START_TICK)
-    assert [(each.control, each.user_names) for each in view.learned_controls] == [(create_measure(1), {"ann"})]
+    assert [(each.control, each.owner_ids) for each in view.learned_controls] == [(create_measure(1), {"ann"})]
     report_answers(learner, 1, 1, "bob")
-    assert optimize_view(learner, view, START_TICK + 1).learned_controls[0].user_names == {"ann", "bob"}
+    assert optimize_view(learner, view, START_TICK + 1).learned_controls[0].owner_ids == {"ann", "bob"}
 
 
 def test_most_frequent_measures_fill_the_slots_despite_many_that_never_repeat():

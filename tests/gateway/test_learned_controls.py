@@ -113,13 +113,21 @@ def test_measure_with_an_undefined_row_is_not_read(session):
 def test_other_user_sees_neither_a_measure_nor_its_effect(session, cluster):
     table, name = create_table(session, ROW_IDS >= 0), f"u_{uuid.uuid4().hex[:12]}"
     sql = f"SELECT SUM(x * y) FILTER (WHERE x > 617) FROM {table}"
-    session.run_query(f"CREATE USER {name} PASSWORD 'a long password' ROLE reader")
-    learn_queries(session, table, [sql], (1, 0))
-    assert query_row(session, sql) == [X[X > 617] @ Y[X > 617]] * 3
-    with Session(cluster.gateways[0].http_url, f"{name}:a long password") as other:
+
+    def assert_not_learned(other):
         _, low, high = query_row(other, sql)
         assert low < high
         assert not any("learned" in line for line in explain_query(other, sql))
+
+    session.run_query(f"CREATE USER {name} PASSWORD 'a long password' ROLE writer")
+    with Session(cluster.gateways[0].http_url, f"{name}:a long password") as owner:
+        learn_queries(owner, table, [sql], (1, 0))
+        assert query_row(owner, sql) == [X[X > 617] @ Y[X > 617]] * 3
+        assert_not_learned(session)
+    session.run_query(f"DROP USER {name}")
+    session.run_query(f"CREATE USER {name} PASSWORD 'another password' ROLE writer")
+    with Session(cluster.gateways[0].http_url, f"{name}:another password") as namesake:
+        assert_not_learned(namesake)
 
 
 def test_learned_set_serves_other_literals_and_new_rows(session, other_session):

@@ -32,7 +32,7 @@ async def report_demands(cluster, schema):
 def estimate_count(view, schema):
     """Return whether the estimate reads the learned measure, and its bounds."""
     original, model_set = Aggregation(And(), (), (Measure("count", filter=CONDITION),)), view.get_model_set(schema)
-    aggregation = substitute_measures(schema, original, model_set, view.list_learned_measures(schema))
+    aggregation = substitute_measures(schema, original, model_set, view.list_learned_measures(schema, ""))
     (interval,) = model_set.estimate_groups(aggregation, 0.95).measures
     return aggregation != original, interval.low[0].as_py(), interval.high[0].as_py()
 

@@ -29,7 +29,7 @@ _MAX_SUMMED_COLUMN_COUNT = FittingSettings().max_measure_count
 
 @dataclass
 class _TableDemand:
-    wide_counts: Counter[tuple[Control, str]] = field(default_factory=Counter)  # By control and user name.
+    wide_counts: Counter[tuple[Control, str]] = field(default_factory=Counter)  # By control and owner id.
     frequent: set[tuple[Control, str]] = field(default_factory=set)  # Those with MIN_WIDE_ANSWER_COUNT.
     used_controls: set[Control] = field(default_factory=set)  # Since the last call of `choose_records`.
     decay_tick: int = 0
@@ -57,7 +57,7 @@ class ControlLearner:
         self._tables: dict[str, _TableDemand] = defaultdict(_TableDemand)
 
     def record_demand(self, demand: ControlDemand) -> None:
-        table, key = self._tables[demand.table_id], (demand.control, demand.user_name)
+        table, key = self._tables[demand.table_id], (demand.control, demand.owner_id)
         if not demand.wide_count:
             table.used_controls.add(demand.control)
             return
@@ -123,7 +123,7 @@ def _rank_records(
         is_used = tick - record.used_tick <= MAX_UNUSED_US
         if is_used and slot_counts[type(control)] > 0 and control.collect_columns() <= names:
             slot_counts[type(control)] -= 1
-            new_names = sorted(users[control] - record.user_names) if isinstance(control, LearnedMeasure) else []
-            user_names = record.user_names.union(new_names[: _MAX_USER_COUNT - len(record.user_names)])
-            chosen.append(replace(record, user_names=user_names))
+            new_ids = sorted(users[control] - record.owner_ids) if isinstance(control, LearnedMeasure) else []
+            owner_ids = record.owner_ids.union(new_ids[: _MAX_USER_COUNT - len(record.owner_ids)])
+            chosen.append(replace(record, owner_ids=owner_ids))
     return tuple(chosen)

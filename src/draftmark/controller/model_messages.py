@@ -192,7 +192,7 @@ class GatewayReport(msgspec.Struct, frozen=True):
 class ControlDemand(msgspec.Struct, frozen=True, array_like=True):
     table_id: str
     control: Control
-    user_name: str = ""
+    owner_id: str = ""
     wide_count: int = 0  # The answers that missed `max_error` or scanned rows. 0 reports the use of a learned control.
 
 

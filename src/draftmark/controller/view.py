@@ -164,7 +164,7 @@ class Expiry(msgspec.Struct, frozen=True, array_like=True):
 class ControlRecord(msgspec.Struct, frozen=True, array_like=True):
     control: Control
     # Only these users' queries read a measure, or its narrow intervals would confirm a guess of its literals.
-    user_names: frozenset[str]
+    owner_ids: frozenset[str]  # See gateway.users.derive_owner_id. A name can pass to another person.
     used_tick: int
 
 

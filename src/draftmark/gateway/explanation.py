@@ -19,10 +19,10 @@ _LEARNED_NAME = re.compile(re.escape(LEARNED_NAME_PREFIX) + r"\w+")
 
 
 def explain_estimates(
-    view: ServedView, schema: TableSchema, aggregation: Aggregation, confidence: float, max_error: float
+    view: ServedView, schema: TableSchema, aggregation: Aggregation, confidence: float, max_error: float, owner_id: str
 ) -> list[str]:
     model_set, aggregation = view.get_model_set(schema, aggregation.predicate), replace_derived_measures(aggregation)
-    substituted = substitute_measures(schema, aggregation, model_set, view.list_learned_measures(schema))
+    substituted = substitute_measures(schema, aggregation, model_set, view.list_learned_measures(schema, owner_id))
     lines = [
         _LEARNED_NAME.sub("learned measure", each) for each in model_set.explain_aggregation(substituted, confidence)
     ]

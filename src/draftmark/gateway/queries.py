@@ -65,6 +65,7 @@ class PlannedQuery:
     backlog_entry: BacklogEntry
     now: datetime | None = None  # The value of now(), if `plan` uses it.
     other_schemas: tuple[TableSchema, ...] = ()
+    owner_id: str = ""  # Of the user, whose learned measures the query reads.
     log_entries: pa.Table | None = None  # Those that the user may see, if the query reads draftmark_queries.
 
     async def load_log_entries(self, list_queries: Callable[[User], Awaitable[pa.Table]], user: User) -> "PlannedQuery":
@@ -136,7 +137,9 @@ class QueryRunner:
             widening = self._engines.auditor.get_widening(schema, aggregation)
             lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
             confidence = query.plan.adjust_confidence(request.confidence)
-            explain = partial(explain_estimates, view, schema, aggregation, confidence, request.max_error)
+            explain = partial(
+                explain_estimates, view, schema, aggregation, confidence, request.max_error, query.owner_id
+            )
             lines += await run_array_work(explain, 0)
             if request.mode == "auto":
                 lines.append(f"Refine from rows the groups that miss max_error {request.max_error:g}, if time allows")
@@ -170,7 +173,7 @@ class QueryRunner:
             view.status,
             model_set and weakref.ref(model_set),  # An idle gateway must not keep replaced models mapped.
             query.other_schemas,
-            view.list_learned_measures(schema),
+            view.list_learned_measures(schema, query.owner_id),
         )
         if result := self._result_cache.get_result(view.tick, cache_key):
             self._metrics.cache_hits.inc()
@@ -194,6 +197,7 @@ class QueryRunner:
             confidence,
             target,
             query.backlog_entry,
+            owner_id=query.owner_id,
             may_exceed_timeout=request.timeout_ms is None,
             max_error=request.max_error / (2 if confidence > request.confidence else 1),
         )
@@ -204,7 +208,8 @@ class QueryRunner:
                 result = await _answer_aggregates(query, source)
             if result.visible_error and (view.status == "complete" or request.allow_partial):
                 result = await _refine_visible_errors(query, source, result)
-            self._view_cache.workload.record_answer(source.aggregations, not result.max_error_met or job.row_count > 0)
+            is_wide = not result.max_error_met or job.row_count > 0
+            self._view_cache.workload.record_answer(source.aggregations, query.owner_id, is_wide)
         else:
             query.backlog_entry.release()
             result = await _execute_plan(query, ExactSource(self._engines, scope, job, {}), view.status)

@@ -13,7 +13,6 @@ from draftmark.gateway.runs.run_files import Run
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.table_view import Dictionary
 from draftmark.model.fitting.learned_controls import LearnedMeasure, copy_learned_columns, list_measures
-from draftmark.query_budget import get_user_name
 from draftmark.replaced_rows import derive_replaced_schema, get_replaced_table_id
 from draftmark.scan.predicates import list_column_conjuncts
 from draftmark.schema import TableSchema
@@ -198,11 +197,11 @@ class ServedView:
     def get_learned_controls(self, schema: TableSchema) -> tuple[ControlRecord, ...]:
         return self._get_table_view(schema).learned_controls
 
-    def list_learned_measures(self, schema: TableSchema) -> tuple[LearnedMeasure, ...]:
-        """Return those that the queries of the current user may read."""
+    def list_learned_measures(self, schema: TableSchema, owner_id: str) -> tuple[LearnedMeasure, ...]:
+        """Return those that the queries of one user may read."""
         if not (records := self._get_table_view(schema).learned_controls):
             return ()
-        return list_measures([each.control for each in records if get_user_name() in each.user_names])
+        return list_measures([each.control for each in records if owner_id in each.owner_ids])
 
     def is_settled(self, schema: TableSchema) -> bool:
         return all(record.kind is ModelKind.SETTLED for record in self._get_table_view(schema).models)

@@ -62,6 +62,7 @@ from draftmark.gateway.table_replacement import TableReplacer
 from draftmark.gateway.users import (
     USERS_SCHEMA,
     can_see_table,
+    derive_owner_id,
     describe_users,
     require_owner,
     require_privilege,
@@ -311,10 +312,10 @@ class GatewayService:
 
         async def run_query(schemas: list[TableSchema], plan: SelectPlan) -> QueryResult:
             schema, *others = schemas or [NO_TABLE]
-            clock_value = now if plan.reads_clock else None
+            clock_value, owner_id = now if plan.reads_clock else None, derive_owner_id(user)
             plan_scan = partial(_plan_select, select, replace(request, mode="exact"), now, schemas)
             query = PlannedQuery(
-                request, schema, plan, plan_scan, arrival_time, backlog_entry, clock_value, tuple(others)
+                request, schema, plan, plan_scan, arrival_time, backlog_entry, clock_value, tuple(others), owner_id
             )
             is_streamed = is_export(plan.stage) and schema is not QUERY_LOG_TABLE
             run = self._exporter.export_rows if is_streamed else self._query_runner.run_query

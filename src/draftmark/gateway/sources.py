@@ -88,6 +88,7 @@ class ModelSource(_RefiningSource):
     confidence: float  # Of each aggregate; above the request's if the query combines several in one cell.
     target: ErrorTarget | None  # None disables refinement.
     backlog_entry: BacklogEntry
+    owner_id: str = ""  # As in PlannedQuery.
     may_exceed_timeout: bool = False  # For a scan that takes about as long as the query already has.
     max_error: float = FULL_EFFORT.max_error  # Of each aggregate. The models read until a cell meets it.
     needs_full_effort: bool = False
@@ -142,11 +143,12 @@ class ModelSource(_RefiningSource):
     async def _estimate_or_scan(self, query: ModelQuery, widening: float, effort: Effort) -> GroupEstimates:
         """With refinement, a scan replaces the models once they prove slower than it."""
         refiner, replacement, schema = self.engines.refiner, None, query.scope.schema
+        measures = self.view.list_learned_measures(schema, self.owner_id)
         estimate_groups = partial(
             self.engines.model_executor.estimate_groups,
             schema.table_id,
             query.model_set,
-            substitute_measures(schema, query.aggregation, query.model_set, self.view.list_learned_measures(schema)),
+            substitute_measures(schema, query.aggregation, query.model_set, measures),
             self.confidence,
             widening,
             effort,

@@ -9,7 +9,6 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.gateway.query_shapes import list_controls
 from draftmark.gateway.served_view import ServedView
 from draftmark.model.fitting.learned_controls import Control
-from draftmark.query_budget import get_user_name
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 
@@ -26,17 +25,17 @@ class WorkloadReporter:
         self._get_view = get_view
         self._answers: deque[tuple[Aggregations, str, bool]] = deque(maxlen=_MAX_ANSWER_COUNT)
 
-    def record_answer(self, aggregations: Aggregations, is_wide: bool) -> None:
-        self._answers.append((aggregations[:_MAX_AGGREGATION_COUNT], get_user_name(), is_wide))
+    def record_answer(self, aggregations: Aggregations, owner_id: str, is_wide: bool) -> None:
+        self._answers.append((aggregations[:_MAX_AGGREGATION_COUNT], owner_id, is_wide))
 
     def _take_demands(self) -> list[ControlDemand]:
         view, wide_counts, used = self._get_view(), Counter[tuple[str, Control, str]](), set[tuple[str, Control]]()
         while self._answers:
-            aggregations, user_name, is_wide = self._answers.pop()
+            aggregations, owner_id, is_wide = self._answers.pop()
             for schema, aggregation in aggregations:
                 learned = [each.control for each in view.get_learned_controls(schema)]
                 for control in list_controls(schema, aggregation) if is_wide or learned else ():
-                    wide_counts[schema.table_id, control, user_name] += is_wide
+                    wide_counts[schema.table_id, control, owner_id] += is_wide
                     if control in learned:
                         used.add((schema.table_id, control))
         demands = [ControlDemand(*key, count) for key, count in wide_counts.most_common(_MAX_DEMAND_COUNT) if count]
