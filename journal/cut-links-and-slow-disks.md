@@ -57,3 +57,27 @@ election, 1.9 to 3.2 s.
 
 Only nodes serve calls, so counting requests and responses there counts each message once, without registering gateways. For
 the same reason a process that takes a detour tells the node at its far end, which reports the link to any observer.
+
+## Durability and failover: details at version 0.5.0
+
+These supplement [the manual](../docs/durability.md).
+
+A process that gets no byte from a node for 1.5 to 2.5 s, despite a ping, asks three other nodes to reach it. If one can, and
+the direct link stays silent for another 0.5 s, pending calls fail retryably and all traffic to that node takes a **detour**
+through the other one. Each step of a new connection's handshake counts as an answer. A detour covers writes, replication, ticks, scans, training and model files. The detour ends after four
+direct probes in a row succeed. No role moves. Requests to etcd go to another member instead.
+
+If etcd's leader is cut from a member, the controller moves it to a member that reaches all others. That takes 7 to 14 s, or about
+20 s if the controller shares the cut and hands over first. Until then, nodes confirm each view for the gateways that share the cut.
+
+A disk is **slow** once a run of log syncs, each over 100 ms plus 50 ms per MiB, has taken 3 s, or one sync has. A process
+is slow once 10 of its last 16 timers were over 25 ms late while it used under a quarter of a core. A node stays slow for 20 s after the last
+such evidence. It hands over the controller's role, and each primary of which it has been the only slow replica for 3.5 s.
+A follower whose timers are late waits eight times that delay longer, up to 20 s, before it starts an election.
+
+| Bound on a follower with a slow disk, per shard | Value |
+|---|---|
+| Entries received and not yet synced | 32 MiB; the primary then stops sending |
+| Rows applied and not yet in a checkpoint | 128 MiB; applying then waits |
+
+[Monitoring](../docs/monitoring.md#problems) names the affected nodes.

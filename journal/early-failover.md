@@ -82,3 +82,24 @@ of a core, and the thread for small deltas was most often in the wire codec.
 
 With [cheaper deltas](ticks-under-load.md) (about d86592e, seed 93, host load 16 to 26), ten pauses added 1.37, -0.40, 0.99, 0.97, 0.74, 0.94, 1.25, 1.48, 1.11
 and 1.17 s. A report also expired after 1 s, so a later scan could start on the paused replica again. Scans now avoid it for 5 s; that was not measured by itself.
+
+## Durability and failover: details at version 0.5.0
+
+These supplement [the manual](../docs/durability.md).
+
+An answer from the models waits for no shard and no controller. `auto` refines it from any replica, and only within `timeout_ms`.
+An `exact` query without `as_of` needs a new tick, and so the controller and every primary. It waits for the tick in progress, and
+then for its own. A controller that gets SIGTERM resigns, so its successor waits for no timeout.
+
+While a query waits for a tick, its gateway
+pings the nodes. If one is silent for 1 s while most answer within 125 ms, the gateway reports it to the others:
+
+| Role of the silent node | It is replaced once | Without a report |
+|---|---|---|
+| Primary | Both followers have had no heartbeat for 0.9 to 1.3 s | 2.2 to 3.1 s |
+| Controller | Its heartbeat is unchanged for a third of `controller_timeout_s` | The whole timeout |
+| Merger of a delta | The report arrives | 2 to 5 s |
+
+With more than 32 nodes, the gateway pings at most 32 of them, the controller, and up to 16 for which the controller waits.
+Finding those takes up to 0.25 s longer. If a reported controller answers a ping within `controller_timeout_s`, only that whole timeout
+applies for the next 60 s.

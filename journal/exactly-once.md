@@ -51,3 +51,26 @@ per shard, on fresh rows:
   the cluster grows to 1,000.
 - A gateway that dies between the acknowledgement and the release leaves piece records for 26 hours.
 - Routing map versions are never deleted while the table exists.
+
+## Ingest and row storage: details at version 0.5.0
+
+These supplement [the manual](../docs/ingest.md).
+
+### Protocol
+
+1. **Open.** The key hashes to a *home shard* among the shards that existed at the table's first write. The home shard
+   commits a record with the digest of the rows and their routing (a batch id, the chunk boundaries, and a routing map
+   version or one shard), or returns the record that it has. Every attempt therefore cuts the same pieces.
+2. **Append.** Each shard stores the pieces that it has no record of, stamps them with its open tick, and returns each
+   piece's tick. The gateway acknowledges with the smallest and the largest.
+3. **Finish and release,** in the background, except that a permanent key, or any key of a table with a retention, is finished before the acknowledgement. The home shard records the ticks, and the other shards delete their piece
+   records 10 s of ticks later.
+
+A delayed piece cannot be stored after its record is deleted. It carries a *lease*, the home shard's tick in step 1,
+and a shard refuses a lease that is 10 s of ticks old. While pieces wait, the gateway repeats step 1 every 2 s. The retry
+of a batch above 2 MiB first asks which pieces are stored, and sends only the chunks that lack one.
+
+Records expire after 25 hours of ticks, counting at most 10 s per tick, so neither a clock jump nor downtime shortens
+the window. Those of a permanent batch's pieces last until it finishes or its table is dropped. Finished records are on disk, 56 bytes each per replica, with 0.25 bytes each in memory.
+Each shard with rows of a keyed batch keeps such a record too, for an [override](../docs/durability.md#operator-override) that loses the first.
+The batch id has 48 random bits and a 48-bit checksum of the key, the rows and the routing, from which a retry finds the pieces that an override has lost.

@@ -277,3 +277,76 @@ Each had all 54 scenarios and eight cores of its own. The test suite and other c
 |---|---|---|
 | 1911 | e0651dc | Clean; exact queries of up to 5.8 s under cuts |
 | 1910 | 3a9f15c | Clean; 5.4 s |
+
+## Fault testing: details at version 0.5.0
+
+These supplement [the manual](../docs/fault-testing.md).
+
+True values come from regenerating the rows. Where a batch spans the watermark or a shard lags, they come from `exact` at
+that watermark, which is itself checked against the bounds that the acknowledgements imply. Coverage leaves out correct
+values of zero width, and counts a missing group as a miss.
+
+### Load
+
+| Stream | Content |
+|---|---|
+| Inserts | About 30 batches a second, by a writer, into three tables: one per placement, and one with a retention of 20 s. A failed attempt moves to the next gateway under the same key. One batch in ten is abandoned within 20 ms and resent, and one is sent to two gateways at once. |
+| Replays | One old batch a second, 30% of them with other rows. |
+| Estimates | 40 a second, by a reader, open loop, `model` and `auto`: counts per lane, and filtered `COUNT`, `SUM` and `AVG` per lane. |
+| Exact queries | One a second for each batch's row count and checksum, half of them with `as_of`. Another repeats an estimate with its `as_of` and `lagging_shards`. |
+| PostgreSQL | A quarter of all queries go through psycopg, as text or binary. |
+| Training | The volume exercises sampled deltas and trained windows, and `OPTIMIZE TABLE` runs every 30 s. |
+| Tables | The three tables gain four columns under load. Another is repeatedly created, filled, widened, optimized and dropped, under the same name and idempotency keys. |
+| Deletions | A further table gets three batches a second, a `DELETE` 3 s after the previous one, new group columns every 11 s, and `model` and `exact` counts. The short runs of pytest omit it. |
+| Users | One is repeatedly created, promoted, given a new password and dropped. |
+
+Each step on a table or user goes to a random gateway. A change that fails may still take effect later, so its table or user is then abandoned.
+
+### Local faults
+
+| Scenarios | Fault |
+|---|---|
+| `kill-*`, `pause-*` | SIGKILL or SIGSTOP for 5 to 12 s: a node, the controller's node, a gateway, an etcd member, two members, two nodes (36 s), or everything. `pause-host` stops one process of each role. |
+| `cut-*` | One link is cut for 36 s, both ways or one: between two nodes, a node and the controller's, a gateway and either, or any of them and one etcd member. `cut-node-gateways` cuts a node from every gateway. |
+| `slow-disk-*` | A node's or the controller's disk is capped at 20 IOPS and 2 MiB/s for 36 s. A sync counts as 9 operations, and a rename or deletion as one. |
+| `power-loss-*` | SIGKILL, then each node file is cut to its size at its last fsync: on one node or all, also with one disk empty or corrupt. |
+| `full-disk-*` | Every file write of a node or the controller fails. It must exit, and then restart on the same directory. |
+| `lost-coordinator*` | A power loss of every process destroys etcd's data, also with one node's disk or just after a node was added. Then `rebuild-coordinator` runs. |
+| `empty-disk`, `old-disk`, `corrupt-disk` | A node restarts on no data, on a copy from 12 s earlier, or with flipped bytes and truncated files. |
+| `old-disk-lagging-peer` | Only a restored node and a lagging one run, so an election would lose rows. |
+| `deposed-primary` | A primary resumes after its failover with writes still to answer. |
+| `training-*` | Every table is being optimized, and the fault starts while a node has a runnable training thread. It hits that node, another one, the controller's, or all. |
+| `restart-node`, `add-node`, `replace-replicas` | An orderly restart; a new node while the controller dies; a node that returns after its replicas were rebuilt. |
+| `rolling-restart`, `replace-node` | Planned changes: every process restarts in turn; a node is added, and another drained and removed. |
+| `replace-node-kill-controller` | The controller dies during that drain. |
+
+`tests/faults/test_operations.py` runs `draftmark node` and `draftmark gateway` with etcd and TLS, under a quarter of the load and
+with a 5 s query timeout. It adds a host, drains and removes another, and restarts the rest in turn. No query may fail, plaintext
+clients must be refused, and no log or process argument may hold the secret, the token, a password or the TLS key.
+
+### Backups
+
+The `backup` run copies five nodes into three, six times through one destination. Meanwhile the source takes inserts of every
+column type's extremes, `load`, `consume` and `DELETE`, and rows expire. Between backups, tables are truncated or created again, columns are
+added, renamed and dropped, and group columns change. Each backup and restore meets one fault: SIGKILL of the command, a node, the controller or
+the gateway, a paused node, or a new node.
+
+| Promise | Check |
+|---|---|
+| A restore has the rows of `exact` at the backup's watermark. | The row count, the sum of ids, the column names and every value of one row in 997 are equal. The models have that count too. |
+| `load` and `consume` then store exactly what the backup lacks. | Both run on the restored cluster, which must end with the count and sum of all ids. |
+| Users are restored. | One of them queries with its password. |
+
+### Planted bugs
+
+`tests/faults/planted_bugs.py` patches each into the servers as they start. A progress or coverage failure alone does not
+count as catching it.
+
+| Bug | Scenario | Caught by |
+|---|---|---|
+| Acknowledging before fsync | `power-loss-all` | `missing_rows` |
+| No fencing | `deposed-primary` | `missing_rows`, `repeatability`, `idempotency` |
+| An old disk votes | `old-disk-lagging-peer` | `missing_rows`, `duplicate_rows` and others |
+| A retry is stored twice | The load alone | `duplicate_rows`, `unexpected_rows` |
+| A lagging shard is dropped silently | `pause-two-nodes` | `missing_rows` |
+| A gateway serves an older watermark | `pause-gateway` | `watermark_order` |

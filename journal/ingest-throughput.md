@@ -141,3 +141,40 @@ The guess that a quick 429 is cheap was wrong for uploads. The refused body must
 reads the response, and discarding hundreds of them kept the event loop from finishing the admitted batches within their
 20 s. The same cluster takes 2.4M rows/s from 16 connections and 2.0M from 100. The remaining loss at 900 was not
 separated from the client, which spends much of its time in the kernel.
+
+## Ingest and row storage: details at version 0.5.0
+
+These supplement [the manual](../docs/ingest.md).
+
+A table's routing maps are immutable, numbered records in the coordinator. Stored rows never move, and a one-key read
+visits the shards of that key under every version. A version is retired 27 hours after the sixteenth later one was added: one
+summary record then stands for it, and keys that only retired versions spread or moved are read from every shard. An
+unfinished batch can still use its own version. Past 64
+unretired versions, hot keys add at most one every 15 minutes. A gateway adds a version when:
+
+- **a key is hot.** If its traffic would give a shard 1.5 times the mean, it spreads that shard's largest keys over the
+  emptiest shards until none exceeds 1.3 times. Other keys stay on one shard.
+- **batches are small,** on over 16 shards: most of the last 32 had under 256 rows a shard. A batch then sends the rows of each
+  group of up to 256 consecutive shards to one of them, so that it needs 16 messages, or one per 256 rows. From then on, a one-key read visits
+  the key's whole group. A table with a primary key has no groups.
+- **a shard is added,** which takes only its share of the slots.
+- **a shard stops accepting rows, or has not answered for 6 s.** Only that shard's slots move, and they return when it
+  answers.
+
+### Coalescing
+
+A gateway sends concurrent batches in rounds of one message per shard. A round waits for as many batches as were
+recently in progress at once, for at most 8 ms per message and 250 ms in all, or until it has 16 MiB. Above 250 shards
+these two limits grow in proportion, up to 1 s and 64 MiB. A single producer never waits.
+
+Once a gateway has 384 MiB of batches in flight, further requests wait in order with their bodies unread, so TCP slows
+their producers down. A batch counts as 256 KiB to 64 MiB here. With 900 connections that each sent 4 MB batches for
+45 s, a gateway stored 1.2M rows/s and peaked at 1.7 GB, and the fullest of three nodes at 1.4 GB.
+
+If a log entry of 1 MiB or more takes over 1.5 s, the gateway halves the number of such entries that it sends at once.
+
+| Body | Decoded on |
+|---|---|
+| Arrow or Parquet up to 1 MiB, and plain CSV or NDJSON up to 256 KiB, also once decoded | The event loop |
+| Up to 32 MiB once decoded, or five times its own size up to 256 MiB | One of five threads, or one more for each of up to six users who have none |
+| Larger | One thread, one body at a time |

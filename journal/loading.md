@@ -263,3 +263,33 @@ What remains:
 - No job extended a window. Each server advances through its own time range, so new rows fall into the previous window's gaps.
 - The first rows were visible after about 15 s, since each loader first validates all its files.
 - Saturated servers still had 14 and 16 links taken for cut, which failed 2 and 13 training tasks. All were retried.
+
+## Loading files: details at version 0.5.0
+
+These supplement [the manual](../docs/loading.md).
+
+- In a table that version 0.4.0 or earlier created, `load` searches for the rows of each new file that has partition values, and refuses
+  the file if it finds one. It compares the first 16 MiB of values, which 0.3.0 stored before any others, and every 1,000th later row. If the
+  table was restored, or may have rows of 0.2.0, and no `TRUNCATE` has followed, it compares all rows of every new file.
+  A file with a new partition or new times takes at most one short scan for each 16 MiB. If over 500,000 stored rows lie within its ranges,
+  each 20,000 compared rows take a scan. The scans need `SELECT`; `--accept-duplicates` omits them.
+
+The command runs at the lowest CPU priority, and its batches wait at lower limits than other inserts:
+
+| Limit | Local load | Other inserts |
+|---|---|---|
+| Bytes that the gateway is writing | 128 MiB | 512 MiB |
+| Age of its oldest row that is not yet visible | 4 s | 25 s |
+| The table's deltas, once the oldest is 60 s old | 512 MiB | None |
+| While a gateway is busy: the table's deltas, once the oldest is 30 s old | 64 MiB | None |
+
+A gateway process is busy if its queries overlap and it uses over 75% of a core or refuses queries. Deltas add to every query's
+cost, so the load then waits for training. It fails if one batch has waited for 15 minutes; a rerun resumes it.
+
+Above about 3M rows/s, deltas sample fewer rows as the backlog ages, down to 30,000 each. Intervals over the newest rows are
+wider until those are trained.
+
+One process reads one file at a time, so give several processes a part of the files each on a server with many cores.
+[Benchmarks](../docs/benchmarks.md#local-loading) has the rates on 10 and 40 servers.
+
+| `group_columns` | The two columns with the most distinct values, if those repeat: under 100,000, and at least 16 for the first and 5 for the second. Candidates are text columns and integers named like `store_id`, `l_suppkey` or `zip_code`. Up to two more follow: such integers with over 16 values and 50 rows a value, a first or second text column with over 16 values, and one text column named like `event_type` with 3 to 16 values. A column that is nearly constant, or that another one determines, is skipped. [`ALTER TABLE`](../docs/changing-tables.md) changes the choice. |

@@ -16,3 +16,21 @@
   was also stopping. They now stop one at a time.
 - **etcd on loopback** is open to every local user, and password authentication leaves the peer port open. A local
   cluster creates its own CA and requires client certificates on both ports.
+
+## Operations: details at version 0.5.0
+
+These supplement [the manual](../docs/operations.md).
+
+`--host-id` defaults to the host name and must not change. Replicas of a shard go to different hosts and
+[zones](../docs/balancing.md) (`--zone`) where there are enough. With `--count` above 1, the command forks one
+process per node or gateway, restarts one that exits after 5 s, and on Linux takes them along if it is killed. The
+nodes then also get a relay process, which holds the host's one watch; while it is down, each opens its own. Above 32 hosts, only 32 watch etcd, and
+the others follow two of those. A gateway has
+child processes that lay out models, and that end with it. Point a
+load balancer at the gateways' `GET /ready`.
+
+Start a host's gateways with one command and at least one process per core. Only the forks of one command share their
+reads of etcd and their queries: a gateway that is evaluating a query, or is busy with inserts, has a less busy one answer its
+`model` and `auto` queries. If that one fails or is silent for 0.2 s, the query runs again where it arrived. Queries with
+`min_watermark`, a `timeout_ms` over 1,000 or over 16 KiB of SQL always run where they arrive, and so do inserts: spread
+more than about 1M rows/s over several ports.

@@ -65,3 +65,28 @@ let the tick records carry liveness; at one tick in 2 s, that would push failove
 
 A Boolean "I have a quorum" in the heartbeat made a primary that can send but not receive take two timeouts to replace.
 The heartbeat now carries how long the quorum has been silent, and followers subtract it.
+
+## Durability and failover: details at version 0.5.0
+
+These supplement [the manual](../docs/durability.md).
+
+A node's process registers in the coordinator before it opens its replicas. The other nodes then ignore every earlier
+process of that name, which can claim neither an epoch nor the controller's role. It exits when the coordinator, a node or a
+gateway tells it of its successor.
+
+A node that starts on a replaced directory is refused while its replacement runs. It waits 3 s to find that out, and so
+displaces a replacement that is stopped or stalled for that long. Its replicas then count as damaged until they have caught up.
+Disable the service on a replaced machine.
+
+That applies only to the shards in which the other directory has taken part. So after a start without the disk, the returning disk still
+counts for every shard that had no primary meanwhile.
+
+- A lagging replica catches up from the primary's log. If those entries are gone, it copies a checkpoint in checksummed
+  4 MiB chunks, at up to 128 MiB/s per source node.
+- A node keeps log entries for an absent replica up to 2 GiB (or a tenth of the disk), and for one that is catching up,
+  up to 16 GiB, both above the disk's [reserve](../docs/disk-space.md). A repair that outlasts this starts over.
+- The controller sets a shard's target replicas. A new one is a learner until it has caught up. The primary then adds,
+  removes or replaces one voter at a time. A replica that has left deletes its data after 10 s, once a
+  quorum of the voters reports all entries that it knew as committed.
+- The primary role returns to the first target replica once that has been caught up for 5 s, unless it is slow.
+- A proposal is refused with `overloaded` past 128 MiB of backlog on the primary.

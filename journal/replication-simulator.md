@@ -34,3 +34,25 @@ shard, so it cannot show a silently dropped shard.
 
 On real processes, one run inserted 26,920,000 rows through a kill, two wiped directories, a restored old directory and
 two kills of all nodes (one with a wiped directory). The exact count matched.
+
+## Durability and failover: details at version 0.5.0
+
+These supplement [the manual](../docs/durability.md).
+
+### Measurements
+
+[Benchmarks](../docs/benchmarks.md#replication-and-failover) has the figures.
+
+### The simulator
+
+`tests/simulation` runs the production replica, tick-stamping and watermark code on simulated time, for one shard on
+five nodes. A seed picks the faults: lost, duplicated, reordered and delayed messages, partitions, pauses, crashes and
+power losses with unsynced writes, slow, stalled, restored, wiped and corrupt disks, coordinator outages, wrong wall clocks,
+true and false silence reports and membership changes. It then heals everything and demands convergence. CI runs 300 seeds, scripted scenarios and planted
+bugs.
+
+```sh
+python -m tests.simulation --first-seed 200000 --seed-count 5000 --process-count 2   # 0 failures
+```
+
+File formats, snapshot transfer and the override are outside the simulator; `tests/replication` tests them on real disks.

@@ -53,3 +53,38 @@ gains little, since its fixed cost dominates, and the first read pays for a larg
 - **"Page checksums detect damage."** They omit the page headers and the footer. Flipping every bit of a small segment
   found a flip that returned out-of-range dictionary indices without an error. Segments now carry a checksum per column
   chunk, covered by a footer checksum in the manifest, and that experiment is a test.
+
+## Ingest and row storage: details at version 0.5.0
+
+These supplement [the manual](../docs/ingest.md).
+
+| File | Contents |
+|---|---|
+| Log entry | A version byte and a MessagePack list of commands (`storage/commands.py`). Rows are *row blocks*: per column, bit-packed integers or their deltas, with outliers apart (`packing/run_kernels.py`). Doubles are scaled to integers where that is lossless. Text has a dictionary of the values used, and is compressed with zstd from 2 KiB. The gateway encodes an entry once; nodes replicate and log those bytes. |
+| `MANIFEST` | Magic, version and checksum, then the applied index, the closed tick, unfinished batches, tombstones and the list of files with their checksums and the row counts of their newest 127 ticks. Replaced by fsync and rename. Unlisted files are deleted at startup. |
+| `*.segment` | Rows of one table, sorted by the placement column (`storage/segment_format.py`). Each column has row groups of 4,096, encoded as in a row block, with their minimum and maximum unless they are doubles. A text column has one zstd-compressed dictionary. With over 128 ticks, the file also has the row count of each. |
+| `*.parquet` | A segment that version 0.2.0 or earlier wrote. It is read in place, about three times slower, and replaced only by a merge or a deletion. |
+| `*.batches` | Finished batch records, or the keys of stored pieces, as a hash table with a checksum per bucket. |
+
+A row of the freight benchmark takes 15 bytes in the log, in entries of 4,000 rows, and about 15 in a segment, on each replica.
+
+Rows stay in memory until a checkpoint writes them, and the last 4 s of ticks (up to 64 MiB) stay longer, so delta models read no file.
+Segments under 64 MiB of decoded rows are merged, four or more at a time. All but a table's newest 32 are then compacted
+into segments of up to 512 MiB, one per checkpoint. That takes about 1.5 s and 0.5 GB, and a node runs one compaction at a
+time. A replaced file is deleted when its last reader or snapshot transfer ends. If a rewrite fails for a reason other than
+the disk, the table keeps its segments, and the [status](../docs/monitoring.md#problems) shows `failed_rewrite`.
+
+[`ALTER TABLE`](../docs/changing-tables.md) rewrites no row. Retention and `DROP TABLE` are log commands. They
+hide rows at once, and the next checkpoint deletes their segments. A segment that also has later rows is rewritten, as a compaction.
+
+### Damage
+
+Every byte is checked against an XXH3 checksum before it is used, so a damaged replica fails instead of returning other
+rows. The read moves to another replica, and the node [rebuilds the damaged one](../docs/durability.md#damaged-files).
+
+| When | Verified |
+|---|---|
+| Startup | The manifest, every file's size and footer, and 32 MiB of whole files |
+| Each read | The footer and the 64 KiB pages or the bucket that it reads |
+| Receiving a snapshot | Every file, whole |
+| Background | One whole file a minute per replica, and all files after sending a snapshot |

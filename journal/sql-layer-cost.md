@@ -62,3 +62,24 @@ Mean thread CPU in µs, old and new alternating, on Sapphire Rapids cores of a b
   first. Starting at the worst rate would widen the intervals of clear leaders, and a rate from earlier queries would make
   answers depend on history. Scaling the bounds afterwards would ignore the groups that were pruned at the narrower ones.
   The remedy is for the estimator to keep its sums, and bound them again at another quantile.
+
+## SQL: details at version 0.5.0
+
+These supplement [the manual](../docs/sql.md).
+
+### Cost
+
+`python benchmarks/sql_overhead.py` gives these CPU times on one core of a shared Intel Xeon machine under load. The query has four filters, a `COUNT` and an `AVG`, and the times exclude the models and the template cache.
+
+| Query | Groups | Parse | Plan | Finish |
+|---|---|---|---|---|
+| Top 100 | 100 | 0.30 ms | 0.24 ms | 0.13 ms |
+| Top 100 | 18,000 | 0.31 ms | 0.25 ms | 0.37 ms |
+| Unordered | 18,000 | 0.31 ms | 0.24 ms | 0.11 ms |
+| A ratio for every group | 18,000 | 0.30 ms | 0.26 ms | 1.0 ms |
+| `HAVING`, sorted by an aggregate | 18,000 | 0.45 ms | 0.44 ms | 1.7 ms |
+| Sorted by a text key | 18,000 | 0.42 ms | 0.30 ms | 5.3 ms |
+
+A gateway process caches 4,096 statements of up to 2,048 characters without their `WHERE` clause, and 4,096 conditions without their literals. A statement whose clause joins such conditions by `AND` is then parsed and planned in about 0.12 ms.
+
+The exact scan of rows in memory takes 13 to 34 ns a row with at most one group key, about 80 ns with two, and about 1 µs for a percentile of mostly distinct values.

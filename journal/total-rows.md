@@ -44,3 +44,19 @@ version of the check, and 0.40 and 0.55 s without.
 - The first score grew with the number of terms. For values of both signs that is no evidence, so it now grows with the value's size relative to the terms.
 - The first version added 5 to 8 ms to a small batch. RE2 compiles the pattern for every call, which is slow with Unicode classes, and each of
   six edge rows had a comparison of its own.
+
+## Loading files: details at version 0.5.0
+
+These supplement [the manual](../docs/loading.md).
+
+A delimited file is refused if a row looks like the total, subtotal or average of a spreadsheet. Its numbers are compared with the rows
+above and below it. The less sets the row apart, the more digits must agree.
+
+| Row | Refused if |
+|---|---|
+| A text has a word such as `Total`, `Subtotal`, `Sum` or `Average`, in about 25 languages, or is `All` | It has their sum or mean, or the sum without a pivot table's subtotals. The last row with numbers is also refused if the word is a whole field that does not repeat, and a field is empty that all unlabelled rows fill. |
+| Only its numbers are filled, or one field is empty | It has their sum; in a header or footer, also their mean |
+| The first row or one of the last five, without a date | It has the sum of all rows below or above it |
+
+At least half of the rows of one kind must match, and a date or other numbers that do not match count against a row. So a carrier named Total and NULL keys are accepted. An unlabelled sum of two small numbers,
+such as 10, 20 and 30, counts as data. The first 64 number columns and the first 8 others are examined.
