@@ -19,7 +19,9 @@ isolation, during which a live quorum publishes views, deletes rows and revokes 
 The record lists the holders as its witnesses. The controller stores the next view on one of them before it publishes. That is
 the copy that it made anyway, unless the holders have changed. So if all witnesses have nothing newer, nothing newer is published.
 
-- **A lease of one second** keeps the reads at about three a second for each process. A witness that has confirmed a tick delays its
+- **Each estimate waits for a read** that was sent after its arrival, at most 20 a second for each process. The first version answered under a
+  lease, with three reads a second, which a gateway with stopped clocks would outlast. The measurements below are of that version.
+- **A lease of one second** remains for the catalog. A witness that has confirmed a tick delays its
   acknowledgement of a later view until then, which costs nothing while no gateway asks. A gateway that has seen a later tick stops asking.
 - **The catalog** is confirmed by the same read. A change is copied to the holders before its one-second wait begins, so no trust is
   blind. Nobody can revoke a user during an outage, so the lease ends after an hour.

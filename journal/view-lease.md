@@ -1,5 +1,8 @@
 # A lease on the published view
 
+**Reverted.** Commit 7550e3b7 has it. It made promise 4 depend on a gateway's clocks, which the shared reads do not: see "What it assumes".
+Its gain on a host whose processes share reads was never measured, and the earlier profile bounds it at 0.35 ms of a query's 10.
+
 **Problem.** Every query waited for a majority read that was sent after its arrival
 ([shared-majority-reads.md](shared-majority-reads.md)). That cost a part of a read, a timer and about 5 ms of latency.
 The roofline is two clock readings and one iteration of the event loop, which admission needs to see the backlog.

@@ -163,19 +163,6 @@ def test_queries_that_overlap_in_other_processes_are_contention(monkeypatch):
     assert admission.is_contended()
 
 
-@pytest.mark.parametrize("has_overlap", [False, True])
-def test_estimates_in_two_processes_are_contention_only_if_they_overlap(monkeypatch, has_overlap):
-    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
-    view_read = SharedRead()
-    first, second = QueryAdmission(view_read), QueryAdmission(view_read)
-    for _ in range(4):
-        with first.admit_query() as entry:
-            if not has_overlap:
-                entry.release()
-            second.admit_query().release()
-    assert second.is_contended() is has_overlap
-
-
 def test_exact_queries_are_not_contention_and_yield_to_another_users_estimates(monkeypatch):
     times_s = [100.0]
     monkeypatch.setattr(time, "monotonic", lambda: times_s[-1])

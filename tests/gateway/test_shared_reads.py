@@ -52,7 +52,7 @@ def test_fork_publishes_to_its_parent():
         os._exit(0)
     os.waitpid(pid, 0)
     shared_read.publish_result(ReadResult(1.0, 6))
-    assert shared_read.get_result() == ReadResult(2.0, 7)
+    assert shared_read.get_result() == (2.0, 7)
 
 
 def test_result_of_another_incarnation_is_ignored():
@@ -67,7 +67,7 @@ def test_partly_written_result_is_ignored():
     shared_read.publish_result(ReadResult(1.0, 6))
     old_bytes = shared_read._memory[:]
     shared_read.publish_result(ReadResult(2.0, 7))
-    shared_read._memory[32:] = old_bytes[32:]  # The new time with the old value.
+    shared_read._memory[24:] = old_bytes[24:]  # The new time with the old value.
     assert shared_read.get_result() == NO_RESULT
 
 

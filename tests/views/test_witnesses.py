@@ -61,7 +61,7 @@ async def stop_publishing(cluster, views, monkeypatch):
 
 
 async def has_lease(views):
-    return await views.witnesses.acquire_lease()
+    return await views.witnesses.confirm_view()
 
 
 def test_estimates_continue_without_a_quorum_only_while_every_witness_confirms_the_view(tmp_path, monkeypatch):
@@ -111,6 +111,22 @@ def test_gateway_that_is_cut_from_a_live_quorum_never_serves_a_replaced_view(tmp
     run_scenario(tmp_path, scenario)
 
 
+def test_gateway_whose_clocks_were_stopped_never_serves_a_replaced_view(tmp_path, monkeypatch):
+    async def block_confirmation(revision):
+        await asyncio.Future()
+
+    async def scenario(cluster):
+        coordinator, views = await start_gateway(cluster)
+        monkeypatch.setattr(views.witnesses, "confirm_through_nodes", block_confirmation)
+        monkeypatch.setattr(views.witnesses, "has_lease", lambda: True)  # By its clocks, the lease never ends.
+        coordinator.is_cut = True
+        await cluster.views.acquire_current_view(TIMEOUT_S)
+        with pytest.raises(DraftmarkError, match="majority of the coordinator"):
+            await views.acquire_view(0, TIMEOUT_S)
+
+    run_scenario(tmp_path, scenario)
+
+
 def test_witness_acknowledges_a_later_view_only_after_its_lease(tmp_path, monkeypatch):
     async def scenario(cluster):
         await stop_publishing(cluster, cluster.views, monkeypatch)
@@ -128,7 +144,7 @@ def test_witness_acknowledges_a_later_view_only_after_its_lease(tmp_path, monkey
     run_scenario(tmp_path, scenario)
 
 
-def test_view_is_not_copied_after_an_outage_that_began_during_the_wait_for_leases(tmp_path, monkeypatch):
+def test_view_is_not_copied_after_an_outage_that_began_after_its_tick(tmp_path, monkeypatch):
     async def scenario(cluster):
         has_failed_read, read_entry = asyncio.Event(), cluster.coordinator.read_entry
 
@@ -138,14 +154,9 @@ def test_view_is_not_copied_after_an_outage_that_began_during_the_wait_for_lease
             has_failed_read.set()
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "no quorum")
 
-        async def start_outage(*_):
-            monkeypatch.setattr(cluster.coordinator, "read_entry", fail_read)
-
         monkeypatch.setattr("draftmark.controller.publisher._MAX_CONTACT_AGE_S", -1)
-        monkeypatch.setattr("draftmark.controller.publisher.wait_for_lease_expiry", start_outage)
-        monkeypatch.setattr("draftmark.controller.publisher.LeasePolicy.may_grant_lease", lambda *_: True)
+        monkeypatch.setattr(cluster.coordinator, "read_entry", fail_read)
         await asyncio.wait_for(has_failed_read.wait(), TIMEOUT_S)
-        assert decode_view((await read_entry(VIEW_KEY)).value, ViewRecord).lease == "revoked"
         await wait_until(lambda: has_lease(cluster.views))
 
     run_scenario(tmp_path, scenario)

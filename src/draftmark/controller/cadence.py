@@ -45,14 +45,11 @@ class Cadence:
         if row_count or self._active_at_s is None:
             self._active_at_s = now_s
 
-    def compute_awaited_interval_s(self, shard_count: int) -> float:
-        min_interval_s = 0.1 if self._has_new_rows else 0.025  # Every exact query awaits a tick.
-        load_interval_s = max(shard_count / 500, min(1.0, self._rows_per_s / 1_000_000))
-        return min(MAX_INTERVAL_S, max(min_interval_s, load_interval_s))
-
     def compute_delay_s(self, shard_count: int, now_s: float) -> float:
         if self._is_awaited:
-            interval_s = self.compute_awaited_interval_s(shard_count)
+            min_interval_s = 0.1 if self._has_new_rows else 0.025  # Every exact query awaits a tick.
+            load_interval_s = max(shard_count / 500, min(1.0, self._rows_per_s / 1_000_000))
+            interval_s = min(MAX_INTERVAL_S, max(min_interval_s, load_interval_s))
         elif self._has_new_rows:
             interval_s = min(MAX_INTERVAL_S, max(0.25, shard_count / 50, self._rows_per_s / 50_000))
         else:

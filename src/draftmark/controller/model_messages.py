@@ -186,7 +186,6 @@ class GatewayReport(msgspec.Struct, frozen=True):
     optimize_ticks: dict[str, int]  # OPTIMIZE TABLE statements in progress, by table id.
     is_busy: bool = False  # With queries.
     format_version: int = FORMAT_VERSION  # The latest that it knows.
-    requests_lease: bool = False  # On the next view; see view_lease.py.
 
 
 class ControlDemand(msgspec.Struct, frozen=True, array_like=True):

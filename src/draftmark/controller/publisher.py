@@ -38,7 +38,6 @@ from draftmark.controller.view import (
     decode_view,
     encode_view,
 )
-from draftmark.controller.view_lease import LeasePolicy, wait_for_lease_expiry
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
@@ -77,7 +76,6 @@ class Publisher:
         self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
-        self._lease_policy = LeasePolicy()
         self._clock = ClusterClock(context, liveness.suspects)
         self._updater = TableUpdater(
             context, shard_client, liveness.suspects, self._is_prefetched, self._expedite_tick, self._clock
@@ -386,19 +384,12 @@ class Publisher:
             await self._read_view_record()
         if self._view_record is None:
             await self._require_awaited_shards(manifest)
-        elif self._view_record.lease != "none":
-            await self._write_view_record(msgspec.structs.replace(self._view_record, lease="revoked"))
-            await wait_for_lease_expiry(self._context.coordinator, self._revisions[VIEW_KEY])
-            timer.end_stage("lease")
         if time.monotonic() - self._issued_at_s > _MAX_CONTACT_AGE_S:
             await self._context.coordinator.read_entry(VIEW_KEY)
         record = ViewRecord(tick, staged[1])
         await self._copy_view(encode_view(record), tick, manifest)
         self._copied = staged
         record = msgspec.structs.replace(record, witness_ids=self._context.copies.list_holders())
-        awaited_interval_s = self._cadence.compute_awaited_interval_s(len(self._context.topology.shards))
-        if self._lease_policy.may_grant_lease(awaited_interval_s, time.monotonic()):
-            record = msgspec.structs.replace(record, lease="granted")
         await self._write_view_record(record)
         self._published, self._published_tick = staged, tick
         timer.log_stages("commit")
@@ -463,7 +454,6 @@ class Publisher:
             report.gateway_id, report.ready_digests, time.monotonic(), report.is_busy, report.format_version
         )
         self._cadence.record_demand(report.awaited_tick, report.written_tick)
-        self._lease_policy.record_report(report.requests_lease, report.awaited_tick > 0, time.monotonic())
         self._demand_changed.notify()
         errors = {
             table_id: error

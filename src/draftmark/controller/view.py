@@ -7,7 +7,7 @@ import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
-from typing import Any, Literal, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -368,7 +368,6 @@ class Manifest(msgspec.Struct, frozen=True):
 class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     tick: int  # The watermark. It increases with every publication.
     manifest: FileReference
-    lease: Literal["none", "granted", "revoked"] = "none"  # See view_lease.py.
     witness_ids: tuple[str, ...] = ()  # Of nodes; see coordinator/witnesses.py.
 
 

@@ -38,7 +38,7 @@ _MAX_WAIT_PER_COST = 8  # An expensive query may wait for this many like it.
 # count, or one user's would stop the refinement of everyone's answers.
 _CONTENTION_OVERLAP_COUNT = 4
 _CONTENTION_WINDOW_S = 3.0
-# A query also counts if it arrives this soon after two estimates on the host overlapped, in whichever processes.
+# A query also counts if it arrives this soon after two queries on the host shared a read, in whichever processes.
 _HOST_OVERLAP_S = 0.02
 
 
@@ -155,8 +155,7 @@ class BacklogEntry:
         self._admission = admission
         self._max_wait_s = max(MAX_WAIT_S, timeout_s)
         self.user_name = user_name
-        self.arrival_time = time.monotonic()
-        self.overdue_time = self.arrival_time + self._max_wait_s
+        self.overdue_time = time.monotonic() + self._max_wait_s
 
     def is_gateway_overloaded(self) -> bool:
         return self._admission.is_overloaded()
@@ -227,8 +226,6 @@ class QueryAdmission:
             self._sample_load(now)
         if not is_exact:
             self._last_estimate = user_name, now
-            if now - self._view_read.pending_at_s < _HOST_OVERLAP_S:
-                self._view_read.shared_at_s = now
             if pending_count > self._exact_count or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
                 self._overlap_times.append(now)
         self.add_entry(entry := BacklogEntry(self, user_name, timeout_s), is_exact)
@@ -248,15 +245,11 @@ class QueryAdmission:
         self._sample_query_count += 1
         self._entries[entry] = is_exact
         self._exact_count += is_exact
-        if not is_exact:
-            self._view_read.pending_at_s = entry.arrival_time
 
     def remove_entry(self, entry: BacklogEntry) -> bool | None:
         """Return whether the query's mode is exact, or None if it was not in the backlog."""
         if (is_exact := self._entries.pop(entry, None)) is not None:
             self._exact_count -= is_exact
-            if self._view_read.pending_at_s == entry.arrival_time:
-                self._view_read.pending_at_s = 0.0
             if user_count := self._user_counts.pop(entry.user_name) - 1:
                 self._user_counts[entry.user_name] = user_count
         return is_exact

@@ -102,7 +102,7 @@ class Catalog:
     def _is_validated_within(self, max_age_s: float) -> bool:
         min_time = time.monotonic() - max_age_s
         if self._validated_at <= min_time:
-            sent_at_s, revision, _ = self._shared_read.get_result()
+            sent_at_s, revision = self._shared_read.get_result()
             if revision <= self._revision:
                 self._validated_at = max(self._validated_at, sent_at_s)
         return self._validated_at > min_time

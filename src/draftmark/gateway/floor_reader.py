@@ -1,4 +1,4 @@
-"""Majority reads of the published view, each shared by the queries that reach the host before it or in its lease."""
+"""Majority reads of the published view, each shared by the queries that reached the host before it was sent."""
 
 import asyncio
 import math
@@ -9,10 +9,9 @@ from functools import lru_cache
 from itertools import chain
 
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
-from draftmark.controller.view_lease import VIEW_LEASE_S
 from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.shared_read import NO_RESULT, ReadResult, SharedRead
+from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.watermark import FloorTracker
 from draftmark.tasks import cancel_tasks
 
@@ -21,11 +20,6 @@ READ_INTERVAL_S = 0.002
 SHARED_READ_INTERVAL_S = 0.01
 MAX_SHARED_WAIT_S = 0.025  # After this, a process stops relying on the reads of the others.
 
-LEASE_REQUEST_QUERY_COUNT = 20  # A process requests leases while it has this many estimates in the window.
-
-_LEASE_REQUEST_WINDOW_S = 2.0
-_RENEWAL_AGE_S = 0.6 * VIEW_LEASE_S
-_MIN_RENEWAL_INTERVAL_S = 0.15 * VIEW_LEASE_S
 _SHARING_WINDOW_S = 0.25
 # Only a read of its own shows a process that its clocks were stopped. Each one reads the issued tick every second.
 _UNSHARED_AFTER_CLOCK_GAIN_S = 10.0
@@ -58,43 +52,18 @@ class FloorReader:
         self._expiry_time_s = math.inf
         self._clock_gain_s = 0.0
         self._unshared_until_s = 0.0
-        self._lease = NO_RESULT
-        self._estimate_times_s: deque[float] = deque([-math.inf], LEASE_REQUEST_QUERY_COUNT)
 
     async def close(self) -> None:
         for handle in filter(None, (self._next_poll, self._expiry_timer)):
             handle.cancel()
         await cancel_tasks(self._pending_reads)
 
-    def requests_lease(self) -> bool:
-        return time.monotonic() - self._estimate_times_s[0] < _LEASE_REQUEST_WINDOW_S
-
-    def _get_leased_floor(self, now_s: float) -> int | None:
-        """Return the floor of an unexpired lease, and renew an old lease in the background."""
-        shared = self._shared_read
-        if now_s - self._lease.sent_at_s > _RENEWAL_AGE_S and (result := shared.get_result()).lease_wall_time_s:
-            self._lease = result
-        sent_at_s, floor_tick, wall_time_s = self._lease
-        # The monotonic clock of a suspended host may stand still, and the wall clock may step back.
-        age_s = max(now_s - sent_at_s, time.time() - wall_time_s)
-        if age_s >= VIEW_LEASE_S or floor_tick > self.tracker.confirmed_tick:
-            return None
-        if age_s > _RENEWAL_AGE_S and now_s - shared.claimed_at_s > _MIN_RENEWAL_INTERVAL_S:
-            self._start_read(now_s)
-        return floor_tick
-
     async def read_floor(self, timeout_s: float = math.inf, is_estimate: bool = True) -> int:
         """Return a tick that is at least every watermark that any gateway served before this call.
 
         Raise TimeoutError after `timeout_s`. Only estimates set `shared_at_s`, which admission takes for contention.
         """
-        now_s = time.monotonic()
-        if is_estimate:
-            self._estimate_times_s.append(now_s)
-        if (floor_tick := self._get_leased_floor(now_s)) is not None:
-            await asyncio.sleep(0)  # Admission measures the backlog by the queries that are waiting here.
-            return floor_tick
-        loop = asyncio.get_running_loop()
+        loop, now_s = asyncio.get_running_loop(), time.monotonic()
         self._waiters.append((now_s, now_s + timeout_s, floor := loop.create_future(), is_estimate))
         if now_s + timeout_s < self._expiry_time_s:
             self._schedule_expiry(now_s + timeout_s)
@@ -122,7 +91,7 @@ class FloorReader:
     def _poll_shared_read(self) -> None:
         self._next_poll = None
         shared, waiters, now_s = self._shared_read, self._waiters, time.monotonic()
-        sent_at_s, floor_tick, _ = shared.get_result()
+        sent_at_s, floor_tick = shared.get_result()
         # A floor that this process has not confirmed takes a read of its own, which also yields the view's record.
         while waiters and waiters[0][0] < sent_at_s and floor_tick <= self.tracker.confirmed_tick:
             if waiters[0][3]:
@@ -160,25 +129,22 @@ class FloorReader:
 
     async def _read_majority(self, min_revision: int) -> int:
         self.read_count += 1
-        sent_at_s, wall_time_s = time.monotonic(), time.time()
+        sent_at_s = time.monotonic()
         entries = await self._coordinator.read_majority(VIEW_KEY, min_revision)
-        ticks = [_decode_record(entry.value).tick if entry else 0 for entry in entries]
-        floor_tick = self.tracker.record_majority(ticks)
+        floor_tick = self.tracker.record_majority([_decode_tick(entry.value) if entry else 0 for entry in entries])
         if (clock_gain_s := self._coordinator.get_clock_gain_s()) > self._clock_gain_s + 1:
             self._unshared_until_s = time.monotonic() + _UNSHARED_AFTER_CLOCK_GAIN_S
         self._clock_gain_s = clock_gain_s
         if time.monotonic() >= self._unshared_until_s:
-            newest = max(filter(None, entries), key=lambda entry: entry.revision, default=None)
-            has_lease = newest is not None and _decode_record(newest.value).lease == "granted"
-            self._shared_read.publish_result(ReadResult(sent_at_s, floor_tick, wall_time_s if has_lease else 0.0))
+            self._shared_read.publish_result(ReadResult(sent_at_s, floor_tick))
         for entry in filter(None, entries):
             self._observe_entry(entry)
         return floor_tick
 
 
 @lru_cache(4)
-def _decode_record(encoded_view: bytes) -> ViewRecord:
-    return decode_view(encoded_view, ViewRecord)
+def _decode_tick(encoded_view: bytes) -> int:
+    return decode_view(encoded_view, ViewRecord).tick
 
 
 def _resolve_waiters(waiters: Iterable[_Waiter], outcome: int | Exception) -> None:

@@ -7,15 +7,14 @@ import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-_RESULT = struct.Struct("dqdq")  # The fields of ReadResult, and a hash of them and the incarnation.
-_CLAIMED_AT_INDEX, _SHARED_AT_INDEX, _PENDING_AT_INDEX = 0, 1, 2
-_RESULT_OFFSET = 24
+_RESULT = struct.Struct("dqq")  # The fields of ReadResult, and a hash of them and the incarnation.
+_CLAIMED_AT_INDEX, _SHARED_AT_INDEX = 0, 1
+_RESULT_OFFSET = 16
 
 
 class ReadResult(NamedTuple):
     sent_at_s: float  # By time.monotonic(), which a process and its forks have in common.
     max_value: int  # Over a majority of the coordinator's members.
-    lease_wall_time_s: float = 0.0  # If the read yields a lease on the view: `sent_at_s` by time.time().
 
 
 NO_RESULT = ReadResult(float("-inf"), 0)
@@ -25,7 +24,7 @@ class SharedRead:
     """The latest majority read of one key by this process or by any fork of it.
 
     There is no lock, which a paused process could hold. A race can duplicate a read, or hide a result or replace it
-    with an older one, so it only costs time. The properties are scheduling hints.
+    with an older one, so it only costs time. `claimed_at_s` and `shared_at_s` are scheduling hints.
     """
 
     def __init__(self) -> None:
@@ -34,8 +33,8 @@ class SharedRead:
         self._times_s = memoryview(self._memory).cast("d")
 
     def get_result(self) -> ReadResult:
-        sent_at_s, max_value, lease_wall_time_s, checksum = _RESULT.unpack_from(self._memory, _RESULT_OFFSET)
-        result = ReadResult(sent_at_s, max_value, lease_wall_time_s)
+        sent_at_s, max_value, checksum = _RESULT.unpack_from(self._memory, _RESULT_OFFSET)
+        result = ReadResult(sent_at_s, max_value)
         return result if checksum == hash((*result, self.incarnation)) else NO_RESULT
 
     def publish_result(self, result: ReadResult) -> None:
@@ -53,21 +52,12 @@ class SharedRead:
 
     @property
     def shared_at_s(self) -> float:
-        """When a read last served more than one estimate, or two estimates overlapped."""
+        """When a read last served more than one query."""
         return self._times_s[_SHARED_AT_INDEX]
 
     @shared_at_s.setter
     def shared_at_s(self, time_s: float) -> None:
         self._times_s[_SHARED_AT_INDEX] = time_s
-
-    @property
-    def pending_at_s(self) -> float:
-        """When the host's latest estimate arrived, or 0 once it has left the backlog."""
-        return self._times_s[_PENDING_AT_INDEX]
-
-    @pending_at_s.setter
-    def pending_at_s(self, time_s: float) -> None:
-        self._times_s[_PENDING_AT_INDEX] = time_s
 
 
 class SharedLease:

@@ -145,12 +145,12 @@ class ViewCache:
         return view.label_table(table_id)
 
     async def _read_floor(self, timeout_s: float, is_estimate: bool) -> int:
-        if self.witnesses.has_lease():
-            return await asyncio.sleep(0, self._tick)  # Like `read_floor`, it lets admission see the backlog.
+        if self.witnesses.has_lease() and await self.witnesses.confirm_view():
+            return self._tick
         try:
             return await self._floor.read_floor(timeout_s, is_estimate)
         except (DraftmarkError, TimeoutError):
-            if not await self.witnesses.acquire_lease():
+            if not await self.witnesses.confirm_view():
                 raise
             return self._tick
 
@@ -283,7 +283,6 @@ class ViewCache:
             written_tick=self._written_tick,
             optimize_ticks={demand.optimized_table_id: demand.tick for demand in demands if demand.optimized_table_id},
             is_busy=self._is_busy(),
-            requests_lease=self._floor.requests_lease(),
         )
 
     def _handle_response(self, response: ControllerReport) -> None:

@@ -1,4 +1,4 @@
-"""A lease from a view's witnesses, under which estimates continue without a majority of the coordinator."""
+"""Reads of a view's witnesses, with which estimates continue without a majority of the coordinator."""
 
 import asyncio
 import math
@@ -13,6 +13,7 @@ from draftmark.gateway.watermark import ClockReading
 from draftmark.tasks import cancel_tasks, gather_or_cancel, wait_for_first_success
 
 _RENEWAL_INTERVAL_S = 0.35
+_MIN_READ_INTERVAL_S = 0.05
 _CONFIRMATION_HEDGE_S = 0.2
 _CONFIRMATION_TIMEOUT_S = 2.0
 _CONFIRMING_HOST_COUNT = 3
@@ -26,34 +27,42 @@ class WitnessReader:
         self._confirmed_at: ClockReading | None = None  # When the last successful read was sent.
         self._started_at_s = -math.inf
         self._outdated_tick = 0
-        self._renewals: set[asyncio.Task[None]] = set()
+        self._reads: set[asyncio.Task[bool]] = set()
+        self._unsent_read: asyncio.Task[bool] | None = None
 
     async def close(self) -> None:
-        await cancel_tasks(self._renewals)
+        await cancel_tasks(self._reads)
 
     def has_lease(self) -> bool:
-        """Return whether no view after `view` can have been published."""
+        """Return whether the witnesses have confirmed `view` and `catalog_revision` within their lease."""
         return self._confirmed_at is not None and _read_clocks().compute_elapsed_s(self._confirmed_at) < WITNESS_LEASE_S
 
     def start_renewal(self) -> None:
-        view, now_s = self.view, time.monotonic()
-        is_due = now_s - self._started_at_s >= _RENEWAL_INTERVAL_S
-        if is_due and view and view.witness_ids and view.tick > self._outdated_tick:
-            self._started_at_s = now_s
-            self._renewals.add(task := asyncio.create_task(self._renew_lease(view)))
-            task.add_done_callback(self._renewals.discard)
+        if time.monotonic() - self._started_at_s >= _RENEWAL_INTERVAL_S:
+            self._schedule_read()
 
-    async def acquire_lease(self) -> bool:
-        if not self.has_lease():
-            self.start_renewal()
-            if self._renewals:
-                await asyncio.wait(self._renewals, return_when=asyncio.FIRST_COMPLETED)
-        return self.has_lease()
+    async def confirm_view(self) -> bool:
+        """Return whether a read that was sent after this call shows no view after `view`.
 
-    async def _renew_lease(self, view: ViewRecord) -> None:
-        context, sent_at = self._context, _read_clocks()
+        The lease is not enough for that, since a hypervisor can stop this host's clocks.
+        """
+        return await asyncio.shield(self._schedule_read())
+
+    def _schedule_read(self) -> asyncio.Task[bool]:
+        if self._unsent_read is None:
+            self._unsent_read = task = asyncio.create_task(self._read_witnesses())
+            self._reads.add(task)
+            task.add_done_callback(self._reads.discard)
+        return self._unsent_read
+
+    async def _read_witnesses(self) -> bool:
+        await asyncio.sleep(self._started_at_s + _MIN_READ_INTERVAL_S - time.monotonic())
+        context, view, sent_at = self._context, self.view, _read_clocks()
+        self._unsent_read, self._started_at_s = None, time.monotonic()
+        if not (view and view.witness_ids and view.tick > self._outdated_tick):
+            return False
         if not context.topology.nodes.keys() >= set(view.witness_ids):
-            return
+            return False
         request = (context.coordinator.incarnation, view.tick)
         addresses = [context.topology.nodes[node_id].address for node_id in view.witness_ids]
         try:
@@ -61,14 +70,15 @@ class WitnessReader:
                 context.rpc_client.call(address, READ_WITNESS, request, WITNESS_LEASE_S) for address in addresses
             )
         except DraftmarkError:
-            return
+            return False
         if tuple(state.node_id for state in states) != view.witness_ids:
-            return
+            return False
         if max(state.tick for state in states) > view.tick:
             self._outdated_tick = view.tick  # More reads would only delay the next views.
-            return
+            return False
         self.catalog_revision = max(self.catalog_revision, *(state.catalog_revision for state in states))
         self._confirmed_at = sent_at
+        return True
 
     async def confirm_through_nodes(self, revision: int) -> None:
         """After a delay, have other hosts read VIEW_KEY at `revision` from a majority, which this one may not reach."""
