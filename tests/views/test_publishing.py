@@ -253,7 +253,7 @@ def test_gateway_refuses_without_a_quorum_or_witnesses_and_is_stale_without_a_co
     async def scenario(cluster):
         with monkeypatch.context() as patch:
             patch.setattr(cluster.coordinator, "read_majority", fail_read)
-            patch.setattr(cluster.views.witnesses, "start_renewal", lambda: None)
+            patch.setattr(cluster.views.witnesses, "confirm_view", lambda: asyncio.sleep(0, False))
             with pytest.raises(DraftmarkError, match="majority of the coordinator") as refusal:
                 await cluster.views.acquire_view(0, 1)
             assert refusal.value.retryable
