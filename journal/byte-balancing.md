@@ -38,3 +38,20 @@ Three local nodes of 147 MB, doubled under a small load, were within 19% after 2
 (3 to 40 nodes) ended within 25%. The other, with five zones of two nodes, stopped at 34% with no swap of followers left.
 Swapping two primaries fixed it. Trying that for each node without a follower swap also moved primaries that a later round
 of followers would have spared, so it now waits until the whole cluster has no other move.
+
+## Zones and balancing: details at version 0.5.0
+
+These supplement [the manual](../docs/balancing.md).
+
+| Limit | Value |
+|---|---|
+| Copies from one node | 128 MiB/s in all |
+| Concurrent swaps | A quarter of `max_concurrent_replica_moves`, and at least one; 4 by default. Half of the moves stay free for repairs. |
+| Size checks | Every 5 s, or 50 ms per node if that is longer. No swap starts while a shard has no primary. |
+
+A shard is never split, so nodes can differ by one replica. A cluster has one shard per node, and two once it stores
+`min_rebalance_bytes` per node before replication. Each node then has six replicas, and gives three to a new node when the
+cluster doubles. Over 8 nodes on a single host keep one shard each.
+
+Rows stored before the second shards, such as those of version 0.2.0, stay in three replicas per node. Doubling leaves them
+33% below or above the mean, and later rows even that out. Disks of different sizes get equal bytes.

@@ -69,3 +69,39 @@ A dropped user, a revoked grant, a dropped table and deleted rows stayed gone.
 - The power loss test lost every copy. The emulation logs Python's `fsync` calls only, so it truncated SQLite's files to nothing. It now skips them, so
   their durability rests on SQLite's `synchronous = FULL`. The run also showed that an emptied copy counted as an intact node without one; it no longer does.
 - `cluster up` crashed when a node's directory was a file, because the new check for lost data read it first.
+
+## Rebuilding the coordinator: details at version 0.5.0
+
+These supplement [the manual](../docs/coordinator-recovery.md).
+
+A coordinator is outdated if it lacks a write that it once had: after a restored snapshot or directory, or a damaged log. A
+starting node compares it with its disk, and a running process with the revisions that it has seen. The first to notice marks
+the coordinator as refused. Every node, gateway and command then exits with the reason, and changes nothing. Put the current
+data back if you have it, or follow the steps above.
+
+So after a restart of all nodes, nothing is served until the absent ones span [fewer failure domains than a write has
+copies](../docs/coordinator-recovery.md#missing-nodes). Only the 24 nodes that can hold copies count, and the log names those that are awaited. A node on an empty or old
+directory counts as absent until all of them run. One such node that has been running since the last acceptance suffices.
+
+If too many domains are lost for good, start empty nodes in their place, run `drain-node` on them, or run `recover-shard`: the only
+voter of a recovered shard suffices too.
+
+| Data | Where | Stored before |
+|---|---|---|
+| Every key of the coordinator, including password verifiers | `coordinator-copy.sqlite` on a few nodes; up to 24 take over when those do not answer | A gateway acknowledges a statement or a stream position, or stores rows under a schema or routing map. A view without deleted or expired rows is published. Also every 10 s. |
+| The voters and targets of a node's own shards | `shard-records.json` on every node | A replica acts on new voters |
+| The list of nodes, and a recent tick | `node-records.json` on every node | At each change of the list, and every 5 s (20 s with 1,000 nodes) |
+| The view | `view-record.json` on the nodes with copies | A watermark is published |
+| The last closed tick | Each replica's log | A watermark is published |
+
+So DDL, and the first insert after it, need that many copies and are otherwise refused, retryably. `cluster settings`,
+`drain-node` and `remove-node` wait for the copies for at most 2 s. While fewer domains are reachable, views are stored in
+all that are, and advance only the shards with a write quorum there. So if a rebuild lacks nodes in the domains of a shard's write
+quorum, no view is published until that shard returns or is recovered.
+
+A rebuild restores the newest copy, with each shard's newest records. It skips 1,000 epochs and continues after the highest
+tick. The controller continues from the newest view, but gateways only see the next one.
+
+Each process is bound to one *incarnation* of the coordinator's data. It neither reads from nor writes to an empty or rebuilt
+coordinator. A server restarts when it meets one, and a command fails. Rows are deleted only for a `DROP TABLE` that has left a tombstone, never because a
+table's record is absent.

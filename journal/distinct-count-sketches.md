@@ -61,3 +61,21 @@ calibrate its sizes; the budget falls by 9.5% (computed).
   daily buckets, which 0.4.0 had. The sets with keys now get 0.12% in addition.
 - A report's bytes were divided by the capped cell counts, which gave the sets with keys most of them. The reports of
   `ad_bids` above had one bucket instead of 28 for three columns. They are now divided as in files, and were not measured again.
+
+## Models and intervals: details at version 0.5.0
+
+These supplement [the manual](../docs/intervals.md).
+
+Models count the values of a group column, of a text with up to 65,536 values, and of an integer with a small range, from
+the groups that they list. For up to six identifiers, windows also have Apache DataSketches HyperLogLog sketches by time
+bucket and by a small group column. A query that filters or groups only by those gets their union. Each row
+that no sketch covers adds one to the upper bound, and each deleted value takes one from the lower bound.
+
+| Property | Value |
+|---|---|
+| Half-width at 95% | About 1.9% |
+| Columns | Integers and texts that are named like identifiers. Others with 1,000 or more values get sketches until the table has 16M to 64M rows, and from `OPTIMIZE TABLE`. |
+| Buckets | UTC hours, days, months or years: the finest that fit 0.3% of the raw bytes, at 8 KB a sketch. A bucket that the query cuts counts only for the upper bound. |
+| By a group column | Two identifiers, by group columns with at most 64 values, within 0.12% of the raw bytes. On over 32 hosts, only after `OPTIMIZE TABLE`. |
+| The newest rows | On up to 32 hosts they have sketches by time. On more hosts, and before the table's first plan, they have none until their window closes. |
+| Limit | 5,000 groups |

@@ -56,3 +56,19 @@ a listen backlog of 4,096 (not timed apart), 4,948 of 6,000 requests got 429 in 
 
 The admitted ones took 680 ms at the median. The backlog may always hold 64 queries, so that a burst from a connection
 pool is not refused, and that is too many at 10 to 17 ms a query. At 4 ms it is 256 ms.
+
+## HTTP interface: details at version 0.5.0
+
+These supplement [the manual](../docs/http.md).
+
+An `Upgrade` header is declined, and its response closes the connection.
+
+Connections that have not authenticated share the rest of the connection limit, and 256 more. Past that, a new one closes
+the oldest of the address that has the most. The same holds for 4,096 unfinished TLS handshakes.
+
+One user gets at most seven eighths of the batches and query bodies in flight and of the statements in progress, and a user
+with no batch in flight does not wait behind others' batches.
+
+A free slot goes to the user with the fewest running queries. Up to six more slots serve users who have none, and short
+previews. When a result does not fit, the gateway first closes connections that hold results and have read nothing for
+2 s.

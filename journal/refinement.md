@@ -91,3 +91,71 @@ scan and aggregating 7.6 ms, so the next gain is in the row groups' size and enc
 
 With 38M rows, six processes and 400 queries/s under `draftmark bench load`, utilization was 55% and only 2.0% of the
 queries read rows, so most wide drill-downs stayed wide. The 90 ms deadline keeps that run's p99 at 97 ms.
+
+## Refinement and audits: details at version 0.5.0
+
+These supplement [the manual](../docs/refinement.md).
+
+In `auto` mode the gateway finds the groups that keep an answer from [meeting `max_error`](../docs/answers.md#max_error_met):
+listed groups that are wide or may be empty, and **contenders**, which `HAVING`, `LIMIT` or `OFFSET` may have left out
+wrongly. It predicts the cost of an exact scan and runs the first of these that it can afford:
+
+1. The whole query. A filter on the table's placement column narrows it to the shards and row groups of those keys,
+   and a time range skips segments. This covers drill-downs and small tables.
+2. For a query grouped by the placement column, only the keys of those groups.
+3. The same without the contenders, or, if `timeout_ms` is over 300, with the strongest of them.
+
+The prediction uses the row counts and time bounds of the segments of three shards, and is corrected by measured scans.
+Where cores would be idle, a shard's segments are divided among its three replicas, for `exact` too.
+
+On a table of up to 8,192 rows, any width counts as too wide, such as the rounding of a total beyond 2^53.
+
+Exact values can change the selection, so this repeats up to 3 times, or 12 times if `timeout_ms` is over 300.
+
+The models' plan splits `SUM(a - b)` into two totals. If those are floats and a refined answer still misses `max_error`, the gateway
+scans the whole query as `exact` would, within the same time.
+
+Refined groups have zero-width intervals, apart from such totals, and those that turn out empty disappear. `rows_scanned` and `max_error_met`
+report the outcome. A slow replica is hedged to the others. If the scan fails or is late, the model's answer is returned.
+
+A **drill-down** is a query that names values of the placement column, such as `lane = 'CHI-DAL'`.
+
+| Situation | The scan ends | Largest scan, except for drill-downs | Budget per gateway process |
+|---|---|---|---|
+| `timeout_ms` over 300 | after 85% of the remaining time | what fits | none; runs at low priority |
+| Default timeout, queries rarely overlap | after 85% of the remaining time | 60 ms, on up to 8 cores; more after a [slow model](../docs/refinement.md#slow-models) | 2 cores |
+| Default timeout, 4 overlaps of estimates on the host in 3 s | 200 ms after the query arrived; for results of up to 1,000 groups | 20 ms of CPU, if that covers the whole table | 1 core |
+| The same, event loop over 40% busy | 90 ms after the query arrived | the same | 0.4 cores |
+| The same, event loop over 90% busy | no scan | | |
+
+For 3 s after another user's estimate, and while estimates overlap, a gateway's low-priority scans, `exact` included, use half of the
+cluster's scan threads.
+
+So a busy gateway refines only drill-downs and small tables, and only if the scan is predicted to end in time. One scan
+may take a quarter of the remaining budget, which leaves the last of it to the cheapest scans. Lower `timeout_ms` to
+keep refinement out of the latency tail, and raise it to insist on `max_error`. If not all wide groups fit even then, the keys with the fewest rows are refined.
+
+An `exact` drill-down also scans only the shards of its keys. If a table has had no new row for 3 s, `exact` scans it
+while it waits for the next watermark, and again only if that watermark changes the table.
+
+Each node scans with two threads for default refinement, and two lower-priority threads for exact queries, long
+refinement and audits. Each pool has up to six more threads for users who have no scan running. A scan stops at its deadline or when its client disconnects.
+
+An audit of over 10 CPU seconds uses the cluster's budget instead, which is `audit_cores_per_shard` for every shard. One
+gateway spends it, until that gateway leaves it unused for a minute. Past 0.5 CPU seconds per shard, an audit's chance to
+be chosen falls in proportion to its cost.
+
+When a class covers significantly less than its stated confidence, its error terms are multiplied by 1.5, on all
+gateways and across restarts, repeatedly and up to 64. A class is never narrowed. Six audits in a row that miss entirely
+are enough. An honest class averages at least 10,000 audits between false alarms.
+
+Limits:
+
+- Audits are rare by design: on three shards, a scan of one CPU second is followed by 67 s of idling. They catch a class
+  that is persistently wrong, not a single bad answer.
+- An audit starts at most 20 shards a second. A new gateway starts no audit of 1 to 10 CPU seconds until its budget
+  has accrued that much.
+- `audits_total` counts a sampled answer as `no_budget` if it is skipped for either budget, and as `too_costly` if its
+  check is predicted to take over 60 CPU seconds per shard.
+- A group that the model did not list is not sampled.
+- Measured coverage is per gateway, and restarts with it.

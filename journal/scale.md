@@ -585,3 +585,64 @@ The lowest coverage of a class was 99.88%.
 
 Both settled windows of over 3B rows failed on a 4 s heartbeat. Query CPU was above the required 40 ms and followed the
 number of windows: 14 to 29 were live. A restarted gateway had twice the p99 for a minute.
+
+## Capacity: details at version 0.5.0
+
+These supplement [the manual](../docs/capacity.md).
+
+This page sizes a cluster for 500 servers, 60 TB of raw rows (940 billion freight rows of 64 bytes), 2M new rows/s and
+400 queries/s. No cluster has stored that much. Each figure has one of three sources:
+
+| Source | Meaning |
+|---|---|
+| Measured | With the models of version 0.3.0, on 470 servers of one core and 4 GB, with TLS, `'arrival'` placement and up to 4.4 billion rows ([benchmarks](benchmarks-of-the-mixtures.md#470-separate-servers)) |
+| Simulated | The product's code on one host, with generated rows or a simulated clock |
+| Computed | Arithmetic on the other two |
+
+### Summary
+
+| Role | For 60 TB (computed) |
+|---|---|
+| 500 servers, one node each | 1 free core, 4 GB of free memory and 150 GB of disk each |
+| Query gateways | 96 cores were measured, of which 26 were busy. Per host, 24 GB of memory and of disk for models, and 1 GB per process. |
+| Ingest gateways | 6 processes. On hosts of their own, use `--lazy-models`. |
+| etcd | Three members of 8 cores |
+| Backfill | 19 hours at the measured 13.5M rows/s. Training has not been shown to keep up with that rate. |
+
+The measured cluster kept p99 at 225 ms for ten minutes, through four faults and a retraining of every shard. It held 0.5% of
+60 TB, so test yours before relying on these sizes.
+
+[Status and metrics](../docs/monitoring.md) show the size of the files as `model_bytes`.
+
+### Windows and training
+
+Each row is [binned once](../docs/training.md). At 2M rows/s, a [simulation](synopsis-schedule.md#adding-files) of the schedule has at
+most 63 windows in the first hour, and under 200 up to 940 billion rows. Deltas add up to 140 files. From a few billion rows, the budget
+limits the sample, so narrow queries get wider intervals and rely more on [refinement](../docs/refinement.md).
+
+### Servers
+
+Run one node per server.
+
+| Resource | Measured | Per server at 60 TB, computed |
+|---|---|---|
+| Disk | 16 bytes a row on each of three replicas, with logs and models. The fullest node held 1.44 times the mean. | 90 GB, and 130 GB on the fullest; 17 GB more a day |
+| CPU | 73 cores in all at 2M rows/s, with two `exact` queries always running and `OPTIMIZE TABLE` | One core. Each job waits for its slowest server. |
+| Memory | A node process peaked at 2.0 GB at the median, and at 2.7 GB at most. | 4 GB |
+| Network | 198 MB/s from all servers, of which 88 for scans | Under 1 MB/s on average. [Training](../docs/training.md#500-hosts) has its share. |
+
+The disk figures are from 50 servers. All predate the current models.
+
+### Gateways and etcd
+
+| Role | Measured at 2M rows/s and 400 queries/s |
+|---|---|
+| Query gateways | 22 cores in 96 processes, or 55 ms per query, with up to 3 windows and 27 deltas. Model loading and audits are included. A host with 8 processes used up to 7 GB. |
+| Ingest gateways | 5.7 cores in 24 processes, in batches of 4,000 rows |
+| etcd | 3.8 cores in all |
+| Controller | Its loss stopped the watermark for 11 s. |
+
+These figures predate 0.4.0, whose queries take [2.3 times the gateway CPU](benchmarks-of-the-mixtures.md#against-030).
+
+With 1,000 simulated hosts and no rows, the controller takes about 0.1 cores, and its loss stops the watermark for 7 s
+(`python -m benchmarks.takeover`).

@@ -50,3 +50,14 @@ cause was not traced. The rule cannot see a prediction that is over twice too hi
 **Timeouts.** Imprecise top identifiers took a scan of up to 10 s under the default timeout, although they had estimates. They now keep the timeout, and get
 the 10 s only where they would be refused. Apart from that scan, three things may exceed it, because the alternative is an error: a model computation without a faster scan,
 the rows of a join, and, without `timeout_ms`, the scan of a query that the models refuse.
+
+## Refinement and audits: details at version 0.5.0
+
+These supplement [the manual](../docs/refinement.md).
+
+While queries rarely overlap, a scan replaces a model computation that has used 100 ms of CPU and as long as the scan is predicted to take.
+It does so earlier if the scan then still ends within the timeout. The scan must fit the gateway's budget. If it fails, the models answer.
+
+Such a gateway also returns a wide answer only if `exact` would clearly be later: it scans the whole query if that is predicted to take at
+most twice as long as the query already has. Beyond the budget, that scan runs at low priority. Without `timeout_ms`, it may pass the
+default timeout, and ends after at most six times that time, within 10 s of the query's start.

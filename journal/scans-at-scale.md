@@ -73,3 +73,24 @@ the refiner and the merge policy are the real ones. Each side uses its own cost 
 gateway for each request, which was not measured. At 60 TB, 36 drill-downs a second of about 100 CPU seconds each would
 also need 3,600 cores. Cold disks are not modelled: a key reads about eight pages of each segment, which only the measured
 correction accounts for.
+
+## Refinement and audits: details at version 0.5.0
+
+These supplement [the manual](../docs/refinement.md).
+
+### Large tables
+
+`python -m benchmarks.scans_at_scale` runs the planner on simulated `freight` tables on 500 servers, with 600 queries of the
+standard mix. The sizes and costs are **simulated**, and assume that the segments are in the page cache. The mix draws
+lanes by their traffic, so many drill-downs match billions of rows.
+
+| Table | Placement | Drill-downs refined: default timeout, light load | `timeout_ms` 2,000 | 10,000 | Audits a day in the cluster's budget |
+|---|---|---|---|---|---|
+| 200 GB | `key` | 75% | 100% | 100% | 15,500 |
+| 200 GB | `arrival` | 0% | 100% | 100% | 10,900 |
+| 6 TB | `key` | 51% | 96% | 100% | 1,480 |
+| 6 TB | `arrival` | 0% | 99% | 100% | 1,290 |
+| 60 TB | `key` | 12% | 45% | 76% | 730 |
+| 60 TB | `arrival` | 0% | 73% | 96% | 520 |
+
+No answer is `too_costly` to audit. Under `arrival`, a drill-down needs all 500 shards, which does not fit the default timeout.

@@ -102,3 +102,46 @@ All plans of a stream add to about 1.6% of its raw bytes at 400M rows, and 0.25%
 [earlier simulation](synopsis-fitting.md) had estimated 0.96 and 0.14, and sent two copies of a merged report where a cluster sends three.
 Its totals thus become about 8.4% and 4.9%. These are computed; the streams were not simulated again. On a cluster, divide
 `sent_bytes.training` of the status by the tables' `raw_bytes`.
+
+## Training: details at version 0.5.0
+
+These supplement [the manual](../docs/training.md).
+
+### Resources and failures
+
+- No tick waits for these jobs. They run in threads at niceness 10, or 2 to 4 on a host with fewer than six cores. A window's merger has 2.
+- The shards of one host report together, from any caught-up replicas. Windows, other jobs, jobs from 400M rows and jobs from 10 billion
+  rows each get a slot per three cores.
+- A node's jobs share half of the host's memory, divided among its nodes. Past that, a task of over 64 MiB waits until it fits, or until
+  its queue is empty. One file has at most 32M sampled values and 24M grid values.
+- For 20 s after a large delta has taken over 3 s, large deltas have no sums for each key. That widens the intervals of the newest rows.
+- A job moves to another replica or node after 5 s without a heartbeat, or up to 60 s for a large one.
+- The manifest lists the running jobs, and a merger continues for 30 s without a controller, so a new controller resumes them.
+- From its second failure, a job of a million rows or more is split in two, and waits up to 60 s.
+
+### Limits that follow the hosts
+
+| Condition | Effect |
+|---|---|
+| Any | The reports of a window take about 2% of its raw bytes, beyond one entry for each key. More hosts get coarser grids. |
+| Any | Below 200,000 rows per node and tick, or up to a million on more nodes, about 36% of the nodes build the deltas, each for all its replicas at once. |
+| Over 32 hosts | Deltas have row counts for each key, but no sums. Reports are rounded more coarsely, and small keys have no extremes. |
+| Over 32 hosts | The holders of a window's deltas each build its file, so that the sample is not sent again. |
+| Over 64 hosts | Below 50M rows per host, such a subset also reports. It omits the controller, the mergers and the holders of the newest delta. |
+
+### 500 hosts
+
+```sh
+python -m benchmarks.synopsis_builder streaming DIRECTORY freight --seed 11 --rows 4e9 --hosts 500 --processes 12
+```
+
+This simulation sends every message through the product's byte formats, and stores no rows. It takes about four CPU hours.
+
+| Traffic of `freight`, % of the raw bytes | 400M rows | 4 billion rows |
+|---|---|---|
+| Deltas, and two copies of their files | 2.95 | 2.29 |
+| Window reports, and three copies of their sum | 4.44 | 3.25 |
+| Plans and their pilot samples | 1.77 | 0.27 |
+| All | 9.2 | 5.8 |
+
+The table is of commit d0fef0b. It omits framing, and the additions of small files.

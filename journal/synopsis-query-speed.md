@@ -104,3 +104,24 @@ Compiling the kernels of the mix takes 47 to 67 s on the loaded host, where it t
 
 Two copies of these modules in one process must rename their named tuples. numba's dispatcher identifies a tuple by its
 class's name, so the second copy took a slow path of about 0.5 ms a call, which made the first comparison meaningless.
+
+## How models evaluate a query: details at version 0.5.0
+
+These supplement [the manual](../docs/query-evaluation.md).
+
+`ModelSet.estimate_groups` answers one aggregation from all the models of a view. Its code is in `model/estimation/`.
+[The error model](../docs/error-model.md) has the formulas, and [Models and intervals](../docs/intervals.md) what an answer means.
+
+### Steps
+
+| Step | What happens | Modules |
+|---|---|---|
+| Store a model | Its grids become prefix sums, so that any range takes a few reads. Its sample is ordered for each stratum set: by stratum, then in runs of nested subsamples, then by time. | `store`, `stored_grids`, `sample_layout` |
+| Split the filter | The predicate becomes a set of values for each column, ranges of time, and a *remainder*, such as an `OR` of two columns, that only sampled rows decide. | `conditions`, `filters` |
+| Choose strata | Each model is read through the stratum set that resolves most of the query. Each value of another grouped column becomes a filter; with many values, the sampled rows are scattered to their groups instead. | `stratum_choice`, `grouping`, `parts` |
+| Integrate | The grids resolve what they can. For the rest, they give the totals of the prediction and the hard limits. A cell without bins or sampled rows to read is then finished. | `integration`, `grid_formulas`, `time_windows`, `unread_cells` |
+| Read the sample | A pilot corrects each cell's prediction, and a scan sums the residuals, 16 rows at a time. | `spans`, `sample_reader`, `pilot`, `residuals` |
+| Bound | The sums become intervals, estimates and NULL marks. | `intervals`, `shrinkage`, `answers` |
+
+The last three steps are one *pass*. A query has a pass for each summed value and `FILTER` clause. A table whose samples
+hold all of its rows, up to 65,536, is scanned instead, so it is exact in every aggregate.

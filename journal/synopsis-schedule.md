@@ -72,3 +72,45 @@ the segments' statistics for each part's event times. A table without a time col
 - A range without a time column and with over 32M sampled values gets a lower sampling rate, and so does its table.
 - A column that is added to a large table is mostly NULL in the next plan's pilot sample, so its bins are poor until a later plan.
 - A deleted text can stay in the dictionaries of plans and files until `OPTIMIZE TABLE`.
+
+## Training: details at version 0.5.0
+
+These supplement [the manual](../docs/training.md).
+
+### Plans
+
+A *plan* has a table's dictionaries, bins, time buckets and each key's resolution. It is made from a pilot sample of
+200,000 rows and the keys' row counts in a larger sample, in one pass over the newest 4 billion rows. A plan that fits badly
+widens intervals, but does not lower their coverage.
+
+| A table gets a plan when it has new rows, and | Condition |
+|---|---|
+| It has none | Over 8,192 rows. Until then, the sample has every row, and answers are exact. |
+| Its size has changed | Four times, or a quarter of, the rows that it had for the last plan |
+| It has gained a column | |
+| Its event times have moved | Over 10% of a window's rows are outside the plan's time ranges, and the new rows are an eighth of the planned ones. |
+
+Earlier files keep their plans. A plan's file is copied and audited like a model file. If it is lost, its models are rebuilt.
+
+### Windows
+
+The *delta* of each tick has a sample, and totals for each key. A *window* replaces a run of deltas. It takes their
+samples, and the hosts read its rows once more for the grids.
+
+| A window closes when | Condition |
+|---|---|
+| It is full | An eighth of the planned rows, but at least 50,000 for each reporting host and at most 500M. It stays open for at least 4 s. |
+| The table is idle | No new row for 5 s, and over 8,192 rows in deltas |
+| It is old | 5 minutes, or an eighth of the `retention` |
+
+A window job takes all waiting deltas. Up to three overlap, once those are 15 s old and would fill two windows. A backlog is divided into parallel jobs of at most 500M rows.
+
+### Other jobs
+
+| Job | When | Rows that it bins |
+|---|---|---|
+| Add | A plan has over 8 adjacent deltas or windows. Up to 1 MiB of deltas, or 32 MiB of windows, become one file. Past 128 deltas or 200 windows, the limits are 32 and 256 MiB. | None |
+| Shrink | The table's files exceed their part of the [model budget](../docs/capacity.md#the-model-budget) by a quarter. Samples are thinned, and grids coarsened. | None |
+| Subtract | A [`DELETE`](../docs/changing-tables.md#delete-and-truncate) removes rows from a file. | The deleted ones |
+| Rebuild | A model has no usable file. The newest rows are first. | Its own |
+| `OPTIMIZE TABLE` | The statement makes one *settled* plan from all rows acknowledged so far, and fits them again. Statements that arrive meanwhile share the next run. | All |

@@ -66,3 +66,20 @@ is no independent test.
 - Requiring 50 rows per identifier excludes `l_partkey`, but also lost `merchant_id` on 100,000 rows. It is now a rank.
 - On `flights`, `tailnum, dest` certified 54% of the cells with 10,000+ rows, against 71% for `dest, carrier` (leaf
   models, 600 ad hoc queries). A column whose most frequent value is NULL now ranks last.
+
+## Changing tables and deleting rows: details at version 0.5.0
+
+These supplement [the manual](../docs/changing-tables.md).
+
+1. The gateway counts the matching rows at a published watermark. An error in the condition, or a lagging shard, ends
+   the statement here and deletes nothing. A `DELETE` that matches no row changes nothing, and leaves `as_of` alone.
+2. It commits a *tombstone*, the condition and that watermark, to the coordinator. From here the deletion completes
+   even if the gateway fails or `timeout_ms` (600 s by default) expires.
+3. The controller appends the tombstone to every shard's log, and subtracts the rows from the models that had them.
+4. One published view switches both the models and the scans to the remaining rows.
+5. One to two minutes later, each replica starts to rewrite the segments that hold deleted rows, which frees their space.
+   A running [backup](../docs/backup.md) postpones this until it ends.
+
+- A `DELETE` takes a scan, and rewrites each model file that loses a row. It also waits for a retraining in progress.
+- A file is fitted again from its remaining rows if it loses over half of them, if the condition is on a text too long for the
+  sample, or if the file also has rows from after the statement began.
