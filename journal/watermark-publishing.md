@@ -55,3 +55,45 @@ a host shared with other benchmarks:
 
 With three of seven nodes paused, the controller's among them, answers became `partial` after 23 s and `complete` 1.2 s
 after the nodes resumed. The partial answer equalled `exact` with its `as_of` and `lagging_shards`.
+
+## Watermarks and refresh: details at version 0.5.0
+
+These supplement [the manual](../docs/watermarks.md).
+
+1. The controller issues a *tick* through the coordinator, and each shard closes it through its replicated log. A shard
+   stamps new rows with its last closed tick plus one.
+2. The shards sample and total the new rows. For each table, a node other than the controller adds their reports into one
+   *delta* model. Later, a [window](../docs/training.md#windows) replaces a run of deltas.
+3. The controller stores a *manifest*, which lists every table's model files, and lets gateways load it. It waits at most
+   2 s, and only for gateways that reported in the last 2.5 s.
+4. It stores the tick and the manifest's checksum on [a few nodes](../docs/coordinator-recovery.md#what-the-nodes-keep), and publishes
+   them in one small coordinator key.
+5. Each query is answered from a view that a majority of coordinator members show, and at least as new as a majority read that
+   was sent after the query arrived. Gateway processes that one command forked share those reads.
+
+Each gateway also reads the issued tick every second and records when it sent the read. A watermark past that tick covers
+every row acknowledged before that moment, which decides between `complete` and `stale`.
+
+| Situation | Interval between ticks |
+|---|---|
+| A query waits for a watermark (`min_watermark`, `exact`, the Python client after an insert) | 0.1 s, or 25 ms without new rows; 1 s at 1M rows/s; 2 s at 1,000 shards |
+| New rows, nobody waits | 0.25 s; 2 s at 100,000 rows/s or 100 shards |
+| Idle | 2 s; 6 s after a minute without rows |
+
+Model and plan files are named by their checksum and live in `models/` on two or three nodes (the manifest on up to four), in different zones and on different hosts where possible.
+Every 3 s, the controller checks that two hosts have each file, and each read verifies the checksum. Gateways with the same cache
+directory download and lay out a file once; while its disk is slow or full, each keeps its own copy. Unused files are deleted after 60 s on nodes.
+
+Rows also expire while a shard lags. A table that is `retraining` starts that work again if it would delay them. After the shard
+returns, its expired rows can share a model with newer ones. The table's answers are `stale` until that model is retrained.
+
+Rows can arrive after the controller has chosen their tick, until their shard has closed it. Expiry waits for that delay, typically 0.25 s.
+
+No single wall clock ages rows. Where ticks advance over 2 s more than the controller's monotonic clock, the excess is not
+ingest time. The time across a reboot, or between controllers on different hosts, counts if two hosts' clocks agreed both before
+and after it, and only for the rows from before it.
+
+| Shard primary or controller | The watermark waits for the failover. Answers stay `complete`. |
+| One cut link | Calls go through a third node after about 3 s. Answers stay `complete`. |
+| One slow disk | A file is published once two other nodes have it, and a gateway keeps new files in memory. Answers stay `complete`. |
+| The controller is draining, has a slow disk, publishes nothing for 40 s, or reaches fewer nodes than another candidate for 10 s | It hands over to a node that is strictly better, if there is one. Training jobs continue. |

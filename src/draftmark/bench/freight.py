@@ -1,4 +1,4 @@
-"""Synthetic shipment events: the main benchmark data set. docs/benchmark-tools.md lists its features."""
+"""Synthetic shipment events: the main benchmark data set. journal/benchmark-harness.md lists its features."""
 
 import math
 

@@ -1,4 +1,4 @@
-"""The gateway's side of the exactly-once write protocol, which docs/ingest.md describes."""
+"""The gateway's side of the exactly-once write protocol, which journal/exactly-once.md describes."""
 
 import asyncio
 import dataclasses

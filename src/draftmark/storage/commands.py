@@ -1,4 +1,4 @@
-"""The commands in a shard's log entries, and their results. docs/ingest.md describes the write protocol."""
+"""The commands in a shard's log entries, and their results. journal/exactly-once.md has the protocol."""
 
 import threading
 
