@@ -47,10 +47,40 @@ measure was new.
 
 ## Cost
 
-A query appends one tuple to a queue of 32, which a task turns into demands each second.
+A query appends one tuple to a queue of 32, which a task turns into demands each second. By `timeit`, that is 0.9 µs a query, before the
+hash of the user's id, and at most 0.5 ms a second for queries with three filters. The one-host run was not compared with and without it.
 
 The budget of background retraining is for the cluster, not for each node. Per node, 1,000 nodes would exceed the ingest rate, and retrain a
 minute after any dashboard appears. That has not been run at scale.
+
+## Results
+
+Answers of `week` that meet 2% under ingest. Coverage was 99.6% or more in each run.
+
+| Version | Seed, nodes | Before | After |
+|---|---|---|---|
+| With a plan for new rows, and a third of the grid budget for sets | 7, 1 | 35.9% | 55.6% |
+| A tenth of the budget, markers outside the sample's limit, and no bins for learned values | 11, 1 | 33.7% | 59.3% |
+| Small learned sets are the first to keep unrounded totals, which a growth of 0.3% needs | 12, 3 | 35.9% | 63.0% |
+
+The last change was made for one statement of this workload, and the median meets 2% narrowly. No independent workload was run.
+
+Certified share of `shapes` on one settled model, with the same 300 queries:
+
+| Controls | Sampled | All | Product | Three categories | Range and category |
+|---|---|---|---|---|---|
+| None | 18.6% | 83.5% | 51% | 57% | 46% |
+| Sets | 18.6% | 84.7% | 53% | 56% | 47% |
+| Sets and three measures | 15.6% | 81.6% | 87% | 24% | 28% |
+
+Under ingest, it went from 77.8 to 79.9% (seed 12), and with a third of the budget from 81.2 to 78.6% (seed 7). So 85% is missed, on shapes that are easier
+than the ad hoc mix. Sets are nearly free, but a measure takes sampled rows and grid values from the queries that do not read it.
+
+Not built:
+
+- Omit learned values from files, and compute them from the sampled rows when a run is laid out. That should restore the sampling rate.
+- Sets of three categories, and strata for an identifier. Seven of the ten statements that still miss need one of them.
+- Finer bins for only the columns that a shape filters. A tier has one bin level for all columns.
 
 ## Failures
 
