@@ -1,6 +1,6 @@
 # Fault measurements of earlier versions
 
-[The manual](../docs/fault-testing.md#measurements) has the latest figures, and describes the seven machines.
+[The last section](#fault-testing-details-at-version-050) has the latest figures, and describes the seven machines.
 
 ## Planned changes and larger failures
 
