@@ -125,3 +125,26 @@ Redraws excuse only rates near the limit. The weakness is the old one: a first d
 `test_random_histories.py` rounds, adds, deletes and thins at random. In 31 seeds, none of 66,545 cells missed at confidence 0.999999.
 Its four seeds in CI fail if a deletion keeps the attained extremes, or the sketches unchanged.
 It had no `FILTER` at first, so it missed a lower bound of 1 in a group without filtered rows (8c8a649). With filters, nine seeds pass.
+
+## The second round on speed
+
+Every change to an existing test between 55da33b and LAST, checked by someone who wrote none. No assertion had to be restored. No seed, row count or
+timeout changed, and neither did `scripts` or `.ci`. Added tests and renamed parameters are omitted.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `gateway/test_sql_views` | All 24 intervals of one draw had to cover; now the sequential test decides | Yes, in the sense above. The old test contradicted the 95% level, and failed 5 of 25 runs. Labels are still exact. It passes with `MIN_DRAW_COUNT=20`. |
+| `coordinator/test_etcd_inspector` | The `xfail` of a gateway that shares a member's cut is deleted | Yes. `views/test_witnesses` requires the answer under the same cut, though on a simulated coordinator instead of etcd. |
+| `views/test_publishing` | The refusal without a quorum also disables the witnesses | Yes: the same assertions. `test_witnesses` covers the answer with them. |
+| `gateway/test_effort` | A contended budget ends at 8M rows, not at the full one | Yes: new behavior, the same tolerance. |
+| `gateway/test_saturation` | Refinement stops at 4M rows, not at the minimum | Yes: new behavior, tested at and above the threshold. |
+| `sql/test_templates` | Compares a scan's compiled aggregations, not its bound condition | Yes: those are what runs. Two random tests are new. |
+| `sql/fixtures/refusals.sql` | `UNIQUE` replaces `PRIMARY KEY` | Yes. `keys/` tests the new feature. |
+| `gateway/test_insert_statements` | The barrier is at the first record's write | Yes: both attempts still overlap, and the row count is exact. |
+| `replication/test_replica_host` | Waits for the commit before it damages the entry | Yes. A new test covers how followers learn of it. |
+| `simulation/workload` | Rows are proposed as not awaited | Yes: as the product does. |
+| `views/test_full_disks` | A poll repeats if a log segment disappears | Yes: the same limit. |
+| `conftest` | The shared cluster does not learn in the background | Yes, but only `views/test_learned_controls` and other tests' own clusters now run that default. |
+| `faults/test_lost_coordinator`, `backup/test_roles_and_owners`, `gateway/test_quotas`, `gateway/test_learned_controls` | Quotas, cache hits and a reused user name | Stricter |
+| `views/test_view_lease`, one test of `gateway/test_admission`, one assertion of `views/test_witnesses` | Added, and removed with the lease (137bcdac) | Their subject is gone. |
+| `client/test_local_load`, `gateway/test_http_limits`, `gateway/test_refinement`, `model/test_job_steps`, `views/test_background_loops`, `views/test_lost_pieces` | Setup follows renamed or replaced internals | Yes: no assertion changed. |
