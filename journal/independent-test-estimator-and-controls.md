@@ -3,11 +3,15 @@
 Someone who wrote none of the code tested aa5e568b, and repeated parts on 5e1b3a53 and 68f5454c. The clusters had three nodes and two
 gateways on three cores. DuckDB gave the truths.
 
-## The find
+## Finds
 
 **A new user with a dropped user's name read that user's learned measures.** `EXPLAIN` said `SUM(learned measure)` for the old literal and
 `SUM(x)` for any other, which confirms a guess. A user with another name saw no difference. A measure listed its users by name, and now by id
 (ce69b7f4). The same steps on a real cluster then showed nothing. `test_other_user_sees_neither_a_measure_nor_its_effect` covers it.
+
+**`COUNT(a / q)` raises no error where `q` is 0, in `exact` mode too (open).** `SUM(a / q)` does, as both do in PostgreSQL. The planner reduces the count to
+a test of its columns for NULL, which predates the code under test. Evaluating the argument would make such counts row expressions, with wider intervals.
+`test_count_of_a_quotient_fails_on_a_zero_divisor` is its `xfail`.
 
 ## Answers
 
@@ -58,4 +62,3 @@ SIGSTOP leaves the clocks running, so this could not show the fault for which th
 
 - One query missed in 3 of 6 groups. On 25 new draws it missed in 2 of 150.
 - An `AVG` had equal bounds where the truth is NULL. In the case inspected, its estimate was NULL, which docs/intervals.md describes.
-- `COUNT(1 / q)` raises no error where `q` is 0, in `exact` mode too. It is no row expression, and docs/sql.md states that only those raise an overflow. It does not mention a division.
