@@ -1,5 +1,7 @@
 # The effort of a query under load
 
+[A later decision](steady-state.md#other-changes) replaced the budget's range and the fixed target utilization.
+
 A query may read 20M sampled rows, which takes tens of milliseconds. A gateway that cannot afford that refused queries, although
 a tenth of the rows gives nearly as good an answer. Offline, for the ad hoc mix on 400M rows of `freight` from one host:
 

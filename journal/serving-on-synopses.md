@@ -57,6 +57,8 @@ Option 3, three alternating runs at 2,000/s on 21 query gateways:
 
 ## Sessions
 
+[A later decision](steady-state.md#a-session-for-each-node) replaced this one.
+
 Linux's autogroup gives each session an equal share of a saturated host. Each gateway has one, and all 32 nodes share one, as
 the clients did. The commit "Give each local node its own session" tried the alternative, and the next reverted it. Three
 alternating runs of 50 s at 2,000/s, on the default 24 gateways:

@@ -1,0 +1,106 @@
+# A steady state on one host
+
+**The target is missed. 1,500 queries/s held for five minutes in one run of three, and 2,000/s saturates the host.** The deltas no
+longer grow without bound, and accuracy is near the required figures. A query takes 12 ms of CPU, against a target of 6.
+
+All runs are `benchmarks.sustained` on an otherwise idle host of 32 AMD EPYC vCPUs: 32 nodes, 21 query and 3 ingest gateways,
+2M `freight` rows/s and a paused node. Tuning used seed 7, and **one run for each setting**. Other changes to queries and nodes
+landed between the tables, so only the columns of one table are comparable.
+
+## The starting point
+
+Commit f01a8a9, three runs of five minutes at 1,200 queries/s: a p99 of 199 to 316 ms, 14.5 ms of CPU a query at the minimum budget,
+coverage 98.7 / 98.6, certified 37 / 49, within 2% 70 / 85, and 3.7 to 4.0 µs of node CPU a row. Rows were visible after 18 s, and the
+deltas grew from 9 to between 39 and 48.
+
+## Roofline
+
+Nodes take 8 cores, ingest gateways 2 and clients 1.7. Training needs about 2 idle ones to keep up. That leaves 18 cores,
+or 9 ms a query at 2,000/s, loading included. A row waits for the next tick (2 s), its delta (about 0.7 s of serial CPU) and its run
+(0.3 s), so it can be visible after 3 s.
+
+## Where the time went
+
+Each background activity now logs its stages if it takes 0.25 s (`stage_timer.py`), and the benchmark summarizes those lines.
+These are means in seconds. The first column is the starting point, for 120 s.
+
+| | Starting point, 1,200/s | Commit 6136d326, 1,500/s, three runs |
+|---|---|---|
+| Rows of a delta | 7.8M | 4.1M to 4.3M |
+| Its reports; decoding them; its file | 2.1; 0.6; 0.7 | 0.5 to 0.6; 0.4 to 0.5; 0.3 to 0.5 |
+| Loading a tick on a gateway | 0.8 | 0.6 to 0.8 |
+| Rows of a window | 30M | 31M to 34M |
+| Its reports; their sum and the sample; its file | 14; 15; 5.1 | 9 to 13; 3.6 to 5.3; 1.7 to 2.1 |
+| Runs that a query reads | 5.4 | 7.1 to 8.1 |
+
+At the starting point, three cores were idle, but the stages took several times their CPU time. Linux's autogroup gave all 32 nodes the weight of one gateway,
+and a thread at niceness 10 a small part of that. A slow delta also gives the next one more rows.
+
+## A session for each node
+
+| Sessions of the nodes: one; one each | 1,600/s, 100 s | 2,000/s, 100 s, earlier code | 400/s, 40 s, with `OPTIMIZE TABLE` |
+|---|---|---|---|
+| p99, ms | 368; 281 | 1.2%; 9.6% refused | 159; 151 |
+| A delta, s | 2.3; 1.2 | 3.6; 1.7 | 2.2; 1.5 |
+| A window, s | 44; 9 | 45; 23 | 7.8; 7.3 |
+| Most deltas | 27; 11 | 20 and growing; 20 | 13; 10 |
+| Visible after, s | 9.4; 8.2 | 17.5; 8.4 | 6.1; 5.5 |
+| Certified | 38 / 64; 44 / 75 | 39 / 53; 39 / 55 | |
+| Within 2% | 76 / 94; 83 / 97 | 70 / 86; 67 / 81 | |
+
+The hypervisor withheld 0.5, 1.5 and 0.5 cores from the runs with one session, and at most 0.3 from the others, which favors those.
+
+**A session for each node is adopted.** This reverses [the earlier decision](serving-on-synopses.md#sessions), which was made on a saturated
+host. There a shared session refuses fewer queries, but only by deferring training without bound, and the deltas then make each
+query more expensive. For 30 s at 2,000/s on 24 query gateways, it had a p99 of 201 ms against 617, with rows visible after 13.4 s against 6.7.
+
+During `OPTIMIZE TABLE` at 400/s, the p99 of 4 s intervals was 145 to 189 ms, and 111 to 154 before. Their means differ by a
+factor of 1.3, which is the limit. With one session, they were 145 to 202 and 99 to 174.
+
+## Other changes
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| Up to three window jobs at once, each as soon as it is due; timed with the next row | At 1,200/s, windows of 10M rows took 30 s, and those of 30M had taken 34. Visible after 24 s instead of 15. | Rejected: starved jobs do not gain from more jobs |
+| The gateways' target utilization falls from 0.7 to 0.3 while the host is over 85% busy | None: the budget was at its minimum in every loaded run | Kept, for the rates between. Only simulated. |
+| Another window job once the waiting deltas are 15 s old and fill two windows | Simulated with jobs slower than ingest: under a third of the rows are in deltas after five minutes, instead of 52% | Kept |
+| A window's sample is added while the hosts report | That stage had taken 3.2 s of 34 | Kept |
+| A window's merger has niceness 2 | Encoding a file took 1.0 s for 17M rows, and 4.1 s for 27M before, on a fuller host | Kept; not timed alone |
+| Deltas lose detail after one of 3 s, instead of 5 | Not timed alone | Kept: two of 4 s miss the 10 s |
+| The minimum budget is 2M sampled rows, instead of 0.5M | Offline, certified 51 / 79 instead of 44 / 67 | Kept, at about 1 ms a query: accuracy comes before the rate |
+| A contended gateway's budget is at most 8M, instead of 20M | At 400/s: p99 151 ms instead of 294, and 17.5 ms of CPU instead of 24.2, with faster estimation too | Kept |
+| No refinement and no threads up to a budget of 4M | Not timed alone | Kept: the rule of the former minimum |
+| 15 query gateways instead of 21 | At 1,200/s: 10.9 ms a query instead of about 12.5, and a p99 of 171 ms instead of about 115 | Rejected |
+
+## Result
+
+Commit 6136d326 with seed 4183, which no tuning used, alternately with 4c165f7. [The benchmarks](../docs/benchmarks.md#one-host) have
+the totals. The rate was chosen from the run of 100 s at 1,600/s, which was too short: a query's CPU time rises from 10 ms to 12 or 13
+as the table grows and the host fills. That commit had [a lease on the view](view-lease.md), which was later reverted. Without it, a
+publication is 0.2 s shorter, and each query waits for a read again.
+
+| By 30 s; a node is paused in the sixth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| p99, ms: run 1 | 125 | 141 | 222 | 236 | 584 | 512 | Failed | Failed | 285 | 330 |
+| Run 2 | 129 | 151 | 153 | 223 | 382 | 292 | 242 | 199 | 211 | 221 |
+| Run 3 | 134 | 189 | 188 | 285 | 362 | 266 | 478 | Failed | 579 | 354 |
+| Idle cores: run 1 | 4.9 | 3.5 | 2.8 | 2.1 | 1.0 | 0.7 | 0.5 | 0.7 | 1.2 | 0.8 |
+| Run 2 | 4.7 | 4.0 | 3.2 | 1.9 | 1.2 | 2.3 | 1.6 | 3.7 | 3.4 | 2.7 |
+| Run 3 | 4.9 | 3.4 | 2.3 | 2.0 | 1.1 | 1.1 | 1.2 | 1.4 | 1.5 | 1.2 |
+| Deltas: run 1 | 7 | 7 | 11 | 10 | 17 | 10 | 24 | 27 | 28 | 14 |
+| Run 2 | 10 | 7 | 15 | 13 | 11 | 12 | 15 | 18 | 11 | 15 |
+| Run 3 | 10 | 13 | 12 | 18 | 16 | 11 | 12 | 15 | 14 | 15 |
+
+"Failed" means that over 1% were refused. The p99 follows the idle cores, and the pause does not stand out in it. The longest
+delays until rows were visible, 9.9 and 13.1 s, began in the interval that ends with the pause. Event loops took 16.2 to 16.9 cores, run workers
+0.8 to 1.1, nodes 7.7, ingest gateways 2.1 and clients 1.5. The clients' p99 send delay was 12 to 16 ms.
+
+**Not measured:** five minutes at a lower rate on this code, a cold gateway under this load, and other tables.
+
+## Wrong guesses
+
+- **One window job at a time** was not the cause. At 1,600/s, jobs took as long as their rows took to arrive, and had taken four times that.
+- **Run workers** take 0.4 to 1.1 cores, or at most 0.7 ms a query. Merging without decoding again would save part of that, and was not built.
+- **Hand-offs.** Closing a tick, and storing and committing a view, take 0.1 s each. Overlapping ticks was not built.
+- **New views** cost the event loop little. In a profile under ingest, on five cores, estimation was about three quarters of the loop.
+  The interpreter had 45% of the loop, kernels 30%, NumPy 8% and Linux 3%.
