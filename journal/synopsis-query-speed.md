@@ -107,7 +107,7 @@ class's name, so the second copy took a slow path of about 0.5 ms a call, which 
 
 ## How models evaluate a query: details at version 0.5.0
 
-These supplement [the manual](../docs/query-evaluation.md).
+These supplement [the manual](../docs/error-model.md).
 
 `ModelSet.estimate_groups` answers one aggregation from all the models of a view. Its code is in `model/estimation/`.
 [The error model](../docs/error-model.md) has the formulas, and [Models and intervals](../docs/intervals.md) what an answer means.
