@@ -13,6 +13,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.ingest.primary_keys import find_losing_rows, find_repeated_keys, hash_keys
+from draftmark.node.key_lookup import KeyLookup
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.replaced_rows import (
     DELETION_COLUMN,
@@ -23,10 +24,10 @@ from draftmark.replaced_rows import (
     get_lookup_column,
 )
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import And, Predicate, TextCondition
 from draftmark.storage.column_filters import ColumnFilter, ValueFilter, view_integers
 from draftmark.storage.commands import AppendReplacedRows, encode_entry
 from draftmark.storage.row_blocks import encode_blocks
+from draftmark.storage.segments import FilterSegment, apply_filters
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 from draftmark.table_sizes import combine_column, compact_dictionary, measure_row_texts, split_by_bytes
@@ -87,15 +88,14 @@ class _Resolution:
             return None
         filters: list[ColumnFilter] = [ValueFilter(SEQUENCE_COLUMN, view_integers(versions, SEQUENCE_COLUMN))]
         after_tick = max(self._dropped_tick, self._store.get_dropped_tick(self._replaced_schema.table_id))
-        copies = await self._read_rows(self._replaced_schema, after_tick, tick, [SEQUENCE_COLUMN], And(), filters)
+        copies = await self._read_rows(self._replaced_schema, after_tick, tick, [SEQUENCE_COLUMN], filters)
         if (losers := await asyncio.to_thread(self._select_losers, versions, copies)) is None:
             return None
         filters = [ValueFilter(SEQUENCE_COLUMN, view_integers(losers, SEQUENCE_COLUMN))]
-        predicate: Predicate = And()
+        key_filters, filter_segment = await asyncio.to_thread(self._create_lookup, losers)
         if self._schema.time_column is None:  # In order of time, the sequence numbers prune row groups as well.
-            predicate, key_filters = await asyncio.to_thread(self._create_lookup, losers)
             filters = key_filters + filters
-        return await self._read_rows(self._schema, self._dropped_tick, tick, None, predicate, filters)
+        return await self._read_rows(self._schema, self._dropped_tick, tick, None, filters, filter_segment)
 
     async def _read_rows(
         self,
@@ -103,19 +103,21 @@ class _Resolution:
         after_tick: int,
         through_tick: int,
         names: Sequence[str] | None,
-        predicate: Predicate = And(),  # noqa: B008
         filters: Sequence[ColumnFilter] = (),
+        filter_segment: FilterSegment = apply_filters,
         collect: Callable[[Iterator[pa.Table]], pa.Table | None] = _concatenate_rows,
     ) -> pa.Table | None:
-        chunks = self._store.read_rows(schema, after_tick, through_tick, names, predicate, column_filters=filters)
+        arguments = schema, after_tick, through_tick, names
+        chunks = self._store.read_rows(*arguments, column_filters=filters, filter_segment=filter_segment)
         return await asyncio.to_thread(collect, chunks)
 
-    def _create_lookup(self, rows: pa.Table) -> tuple[Predicate, list[ColumnFilter]]:
-        """Return the condition that a row has one of the values of `rows` in the column that sorts the segments."""
+    def _create_lookup(self, rows: pa.Table) -> tuple[list[ColumnFilter], FilterSegment]:
+        """Return the filter on the column that sorts the segments, unless it is text, and the lookup by key hash."""
+        assert self._key is not None
         name = self._lookup_column or ""
-        if pa.types.is_dictionary(rows[name].type):
-            return TextCondition(name, "in", tuple(sorted(combine_column(rows[name]).dictionary.to_pylist()))), []
-        return And(), [ValueFilter(name, view_integers(rows, name))]
+        is_text = pa.types.is_dictionary(rows[name].type)
+        filters: list[ColumnFilter] = [] if is_text else [ValueFilter(name, view_integers(rows, name))]
+        return filters, KeyLookup(self._schema, self._key, rows).filter_segment
 
     def _select_losers(self, versions: pa.Table, copies: pa.Table | None) -> pa.Table | None:
         """A deleted row loses to any version, and needs a copy while a view may still have it."""

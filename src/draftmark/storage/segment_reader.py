@@ -61,14 +61,29 @@ class SegmentReader:
         first_index, end_index = self._ticks.searchsorted([after_tick, through_tick], "right").tolist()
         if end_index - first_index < len(self._ticks):
             self._filter_by_values(_TICK_COLUMN_INDEX, np.arange(first_index, end_index), matches_null=False)
-        candidate_count = int(self._counts.sum())
+        candidate_count = self.count_selected_rows()
         for conjunct in [each for each in conjuncts if not self._filter_encoded_rows(each)]:
             self._filter_decoded_rows(sorted(collect_columns(conjunct)), partial(match_rows, conjunct))
         return candidate_count
 
+    def count_selected_rows(self) -> int:
+        return int(self._counts.sum())
+
+    def keep_rows(self, row_indices: np.ndarray) -> None:
+        """Narrow the selection to `row_indices`, which are positions in the segment."""
+        groups, positions = np.divmod(row_indices.astype(np.int64), self._sizes[0])
+        words, bits = np.divmod(positions, WORD_BIT_COUNT)
+        masks = np.zeros_like(self._masks)
+        np.bitwise_or.at(masks, (groups, words), np.uint64(1) << bits.astype(np.uint64))
+        self._masks &= masks
+        self._counts[:] = np.bitwise_count(self._masks).sum(axis=1) * (self._counts > 0)
+
+    def prune_groups(self, column_filter: ColumnFilter) -> None:
+        self._counts *= column_filter.match_bounds(*self._get_bounds(self._column_indices[column_filter.column]))
+
     def apply_filter(self, column_filter: ColumnFilter) -> None:
         name = column_filter.column
-        self._counts *= column_filter.match_bounds(*self._get_bounds(self._column_indices[name]))
+        self.prune_groups(column_filter)
         self._filter_decoded_rows([name], lambda rows: column_filter.match_values(view_integers(rows, name)))
 
     def read_chunks(

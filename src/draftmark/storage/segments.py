@@ -50,6 +50,15 @@ def _sum_row_counts(ticks: np.ndarray, row_counts: np.ndarray, bounds: tuple[int
     return int(row_counts[(ticks > bounds[0]) & (ticks <= bounds[1])].sum())
 
 
+FilterSegment = Callable[["Segment", SegmentReader, Sequence[ColumnFilter]], None]
+
+
+def apply_filters(segment: "Segment", reader: SegmentReader, filters: Sequence[ColumnFilter]) -> None:
+    """The default `FilterSegment`. Another one may also deselect rows that its caller does not need."""
+    for column_filter in filters:
+        reader.apply_filter(column_filter)
+
+
 class Segment:
     def __init__(self, file: DataFile, info: SegmentInfo) -> None:
         self.file = file
@@ -116,6 +125,7 @@ class Segment:
         add_read_rows: Callable[[int], object] = lambda row_count: None,
         is_packed: bool = True,
         column_filters: Sequence[ColumnFilter] = (),
+        filter_segment: FilterSegment = apply_filters,
     ) -> Iterator[RowChunk | pa.Table]:
         """Like `read_rows`, but with `is_packed`, rows that need no decoding here come as larger, packed chunks."""
         if not can_match(predicate, {schema.time_column: self.info.time_bounds}.get):
@@ -127,9 +137,10 @@ class Segment:
         reader = self._open_reader(schema, needs_ticks=bool(tombstones) or not is_whole)
         candidate_count = reader.select_rows(predicate, after_tick, through_tick)
         add_read_rows(min(candidate_count, self.count_rows(after_tick, through_tick)))
-        for column_filter in column_filters:
-            assert isinstance(reader, SegmentReader)  # No Parquet file has a primary key.
-            reader.apply_filter(column_filter)
+        if isinstance(reader, SegmentReader):
+            filter_segment(self, reader, column_filters)
+        else:
+            assert not column_filters  # No Parquet file has a primary key.
         if is_packed and not tombstones and isinstance(reader, SegmentReader):
             max_row_count = limit_chunk_rows(_PACKED_CHUNK_ROW_COUNT, len(column_names))
             yield from reader.read_packed_chunks(column_names, max_row_count)

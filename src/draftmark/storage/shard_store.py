@@ -53,7 +53,7 @@ from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
-from draftmark.storage.segments import Segment, limit_chunk_rows
+from draftmark.storage.segments import FilterSegment, Segment, apply_filters, limit_chunk_rows
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
 from draftmark.storage.tombstones import (
     add_tombstone_columns,
@@ -340,6 +340,7 @@ class ShardStore:
         predicate: Predicate = _ALL_ROWS,
         add_read_rows: Callable[[int], object] = lambda row_count: None,
         column_filters: Sequence[ColumnFilter] = (),
+        filter_segment: FilterSegment = apply_filters,
     ) -> Iterator[pa.Table]:
         """Return the rows in (after_tick, through_tick] as non-empty chunks of one Arrow array per column.
 
@@ -348,7 +349,8 @@ class ShardStore:
         tombstones are returned. `add_read_rows` receives the numbers of rows that pruning could not skip.
         """
         arguments = schema, after_tick, through_tick, columns, predicate, add_read_rows
-        return map(decode_chunk, self.select_rows(*arguments, is_packed=False, column_filters=column_filters))
+        chunks = self.select_rows(*arguments, False, column_filters, filter_segment)
+        return map(decode_chunk, chunks)
 
     def read_deleted_rows(
         self, schema: TableSchema, deletion_count: int, after_tick: int, through_tick: int
@@ -379,6 +381,7 @@ class ShardStore:
         add_read_rows: Callable[[int], object],
         is_packed: bool,
         column_filters: Sequence[ColumnFilter] = (),
+        filter_segment: FilterSegment = apply_filters,
     ) -> Iterator[RowChunk | pa.Table]:
         """Like `read_rows`, but with `is_packed`, the rows of segments may come undecoded."""
         column_names = [column.name for column in schema.columns] if columns is None else list(columns)
@@ -396,7 +399,7 @@ class ShardStore:
             with self._detect_damage():
                 for segment in segments:
                     arguments = schema, after_tick, through_tick, column_names, predicate, tombstones, add_read_rows
-                    yield from segment.select_rows(*arguments, is_packed, filters)
+                    yield from segment.select_rows(*arguments, is_packed, filters, filter_segment)
                 add_read_rows(sum(block.row_count for block in blocks))
                 yield from _read_blocks(schema, blocks, column_names, predicate, tombstones, filters)
 
