@@ -81,4 +81,35 @@ Four nodes and two gateways took 5.4M rows through nine kills and pauses. Of 7,7
 | An `INSERT` resumed an attempt whose row was replaced since, and stored nothing. | The takeover assumes that rows only accumulate. | A keyed table has no takeover. |
 | An integer sum above 2⁶² was rounded, and called exact. | The tolerance of floats applied. | It always gets the width of its rounding. |
 | A join was refused for a lookup table's size. | Replaced rows counted in the choice of the main table. | They no longer do. |
-| Random text keys without a time make a bulk load quadratic, and delay every table's watermark. | Every segment spans all keys, so each tick reads the whole column. | Open. It needs segments that partition the keys, or a filter for each. |
+| Random text keys without a time make a bulk load quadratic, and delay every table's watermark. | Every segment spans all keys, so each tick reads the whole column. | Key indexes, below, make it much cheaper. The growth and the delay of other tables remain. |
+
+## Key indexes
+
+Text keys were looked up by an `in` condition, whose pruning compares each dictionary slice with each key in Python, and then decompresses the
+dictionaries. Now a segment can have a file of (key hash, row index) pairs, sorted by hash, in pages of 512 with bounds and checksums. A lookup reads
+only the pages of its keys, and decodes only the row groups of its matches.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When to build | Once lookups have selected as many rows as the segment has: at once for text, and rarely for distinct times | With the segment: every replica and every merge would pay, also where the sort order suffices. |
+| Durability | None. It is in no manifest, and a missing or damaged one is rebuilt within the lookup. On a full disk, the lookup hashes the segment's keys. | A listed file: a new format, and damage to it would stop the replica. |
+| Reading | `pread` and a checksum for each page | A mapping: unverified bytes could hide a key, and a truncated file raises SIGBUS. |
+
+CPU time of resolving ticks on one store, old and new alternately, on a loaded Sapphire Rapids host:
+
+| Workload | Before | After |
+|---|---|---|
+| 11 ticks of 50,000 random text keys, s | 5.11, 3.88, 5.72 | 0.35, 0.44, 0.45 |
+| Then a tick of 100 keys, ms | 38, 47, 43 | 3.4, 4.6, 3.9 |
+| 38 ticks of 50,000 rows with a time column, 4.5% repeated at any age, s | 1.29, 1.72, 1.64 | 1.29, 1.61, 1.59 (no index was built) |
+
+In one run of a real node, each of twelve batches of 500,000 text keys was visible after 1.0 to 3.4 s, with no trend.
+
+**What remains.**
+
+- A tick with more keys than a segment has pages reads that whole index, at about 40 ns a stored row. So a bulk load is still quadratic, and at
+  250M keys on a shard such a tick would take about 10 s. The fix is to merge the indexes of many segments in size tiers, with a Bloom filter for each page.
+- An index for each segment does not help late rows that have distinct times. A lookup there decodes at most about one row group for each key and
+  segment already, and the cost is the number of segments. That needs the merged index too.
+- Scattered matches of text keys decompress all dictionary slices between the first and the last: 0.2 s for 100 corrections in a segment of 1M rows.
+- A shard reports a tick only after its lookups, so a slow one delays every table. Removing that needs a watermark for each table.
