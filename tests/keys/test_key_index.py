@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.node import key_lookup
+from draftmark.sql.aggregation import RangeCondition
 from draftmark.sql.parsing.parser import parse_statement
-from draftmark.storage.commands import AppendRows, DropRows, Piece
+from draftmark.storage.commands import AddTombstone, AppendRows, DropRows, Piece, PurgeRows
 from draftmark.storage.data_files import DataFile
 from draftmark.storage.key_index import search_key_index, write_key_index
 from draftmark.storage.row_blocks import encode_blocks
@@ -132,4 +133,25 @@ def test_lookup_succeeds_on_a_full_disk(tmp_path, monkeypatch):
         assert not shard.list_index_paths()
 
     monkeypatch.setattr(key_lookup, "write_key_index", raise_disk_full)
+    asyncio.run(run_history())
+
+
+def test_purged_segment_gets_another_index(tmp_path):
+    async def run_history():
+        await (shard := IndexedShard(tmp_path)).write_keys(np.arange(5000), 9)
+        await shard.write_keys(np.arange(5000, 20_000), 0)
+        await shard.restart_store()
+        await shard.write_keys(np.arange(4000, 20_000, 97), 1)
+        (old_path,) = shard.list_index_paths()
+        shard.schema = replace(shard.schema, deletion_count=1)
+        tombstone = AddTombstone(shard.schema, 0, shard.store.closed_tick, RangeCondition("n", ((9, 10),)))
+        await shard.apply_commands(tombstone, PurgeRows("t", 1))
+        shard.expected = {key: value for key, value in shard.expected.items() if value != 9}
+        await shard.write_keys(np.arange(0, 20_000, 89), 2)
+        shard.check_rows()
+        await shard.store.checkpoint()  # It changes the row indices.
+        await shard.write_keys(np.arange(0, 20_000, 83), 3)
+        shard.check_rows()
+        assert set(shard.list_index_paths()) - {old_path}
+
     asyncio.run(run_history())
