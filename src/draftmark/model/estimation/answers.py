@@ -18,7 +18,7 @@ _MAX_EXACT_INTEGER, _ROUNDING_SHARE = 2.0**53, 2.0**-44
 _MIN_VALUE_SHARE = 0.01  # The estimate is NULL if it has no value, and under this share of its rows have one.
 
 
-def _wrap_values(values: np.ndarray, is_valid: np.ndarray | None = None) -> pa.Array:
+def wrap_values(values: np.ndarray, is_valid: np.ndarray | None = None) -> pa.Array:
     """pa.array() takes longer than a small query's arithmetic."""
     validity = None if is_valid is None else pa.py_buffer(np.packbits(is_valid, bitorder="little"))
     return pa.Array.from_buffers(_ARROW_TYPES[values.dtype.kind], len(values), [validity, pa.py_buffer(values)])
@@ -87,7 +87,7 @@ def build_count(result: CellResults, listed: np.ndarray, target: int, may_be_emp
     estimates, lows, highs = _take_counts(result, listed, target)
     if may_be_empty is not None:
         lows *= ~may_be_empty
-    return Interval(_wrap_values(estimates), _wrap_values(lows), _wrap_values(highs))
+    return Interval(wrap_values(estimates), wrap_values(lows), wrap_values(highs))
 
 
 @compile_kernel
@@ -142,7 +142,7 @@ def build_value(
                 has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
             is_all_valid = has_estimate.all() and has_bounds.all()
     masks = (None,) * 3 if is_all_valid else (has_estimate, has_bounds, has_bounds)
-    return Interval(*map(_wrap_values, values, masks), may_be_null=may_be_null)  # type: ignore[misc]
+    return Interval(*map(wrap_values, values, masks), may_be_null=may_be_null)  # type: ignore[misc]
 
 
 def concatenate_groups(parts: Sequence[GroupEstimates]) -> GroupEstimates:

@@ -4,7 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
+from draftmark.model.estimation.answers import wrap_values
 from draftmark.model.estimation.conditions import Conditions, intersect_ranges, merge_ranges
 from draftmark.model.estimation.filters import ValueSet
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL, convert_to_ordinals
@@ -22,6 +24,7 @@ MAX_DENSE_VALUE_COUNT = 2048  # An integer column with more possible values is a
 _MAX_TAIL_SHARE = 0.05
 _MIN_TAIL_BIN_SPAN = 8
 _ALL_ORDINALS = np.array([[MIN_ORDINAL, MAX_ORDINAL]])
+_ARRAY_TAKE = pc.get_function("array_take")  # The wrappers of `Array.take` cost more than copying a few labels.
 
 
 def convert_from_ordinals(ordinals: np.ndarray, is_double: bool) -> np.ndarray:
@@ -77,7 +80,7 @@ class CategoryAxis:
         return self._dictionary.code_maps[index].take(rows.columns[self.name].codes.take(row_indices))
 
     def build_labels(self, key: GroupKey, positions: np.ndarray) -> pa.Array:
-        return self._dictionary.values.take(positions)
+        return _ARRAY_TAKE.call([self._dictionary.values, wrap_values(np.ascontiguousarray(positions, np.int64))])
 
 
 class NumberAxis:

@@ -10,7 +10,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.model.estimation.filters import ValueSet, convert_ranges
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
 from draftmark.model.estimation.table_view import TableView
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.vectors import view_array
 from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows, match_values
 from draftmark.sql.aggregation import And, ExpressionCondition, Predicate, RangeCondition, TextCondition
@@ -37,17 +37,25 @@ class Conditions(NamedTuple):
         return name in self.numbers and not self.numbers[name].has_null
 
 
+@compile_kernel
+def _intersect_ranges(first: np.ndarray, second: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    starts, stops = np.searchsorted(second[:, 1], first[:, 0]), np.searchsorted(second[:, 0], first[:, 1], "right")
+    count = 0
+    for own_index in range(len(first)):
+        count += max(stops[own_index] - starts[own_index], 0)
+    overlaps, indices, count = np.empty((count, 2), np.int64), np.empty(count, np.int64), 0
+    for own_index in range(len(first)):
+        for index in range(starts[own_index], stops[own_index]):
+            overlaps[count, 0] = max(first[own_index, 0], second[index, 0])
+            overlaps[count, 1] = min(first[own_index, 1], second[index, 1])
+            indices[count], count = index, count + 1
+    return overlaps, indices
+
+
 def intersect_ranges(first: np.ndarray, second: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Return the overlaps of two lists of sorted, disjoint, closed ranges, and the index in `second` of each."""
-    starts, stops = second[:, 1].searchsorted(first[:, 0]), second[:, 0].searchsorted(first[:, 1], "right")
-    counts = np.maximum(stops - starts, 0)
-    own_indices = np.arange(len(first)).repeat(counts)
-    indices = np.arange(len(own_indices)) + (starts - counts.cumsum() + counts)[own_indices]
-    lows, highs = (
-        np.maximum(first[own_indices, 0], second[indices, 0]),
-        np.minimum(first[own_indices, 1], second[indices, 1]),
-    )
-    return np.column_stack([lows, highs]), indices
+    # The copies give the kernel one signature for all layouts.
+    return _intersect_ranges(np.array(first, np.int64, order="C"), np.array(second, np.int64, order="C"))  # type: ignore[no-any-return]
 
 
 def merge_ranges(ranges: np.ndarray) -> np.ndarray:

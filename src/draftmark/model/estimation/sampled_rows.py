@@ -1,6 +1,6 @@
 """Lists the sampled rows of some strata with their weights, and decodes them for the evaluators of scans."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -131,23 +131,39 @@ def _choose_levels(
     return levels[groups], row_count
 
 
-def list_rows(
-    view: TableView, choice: StratumChoice, conditions: Conditions, row_budget: float, min_level: int = 0
-) -> WeightedRows:
+def list_rows_by_synopsis(
+    view: TableView,
+    choices: Sequence[StratumChoice],
+    conditions: Conditions,
+    row_budgets: Iterable[float],
+    min_levels: Iterable[int],
+) -> Iterator[WeightedRows]:
+    """Yield `list_rows` for `choices` of distinct synopses. The sample of each of `min_levels` is large enough."""
+    sources = [
+        Source(index, view.synopses[index], columns, strata, group_ids, conditions, NO_VALUE)
+        for index, columns, strata, group_ids, _ in choices
+    ]
+    compiled = compile_sources(view, sources, [*conditions.numbers, *conditions.code_masks], 0)
+    positions = {source.synopsis_index: position for position, source in enumerate(compiled.sources)}
+    for source, row_budget, min_level in zip(sources, row_budgets, min_levels, strict=True):
+        stored, times = source.stored, (conditions.time_ranges.item(0), conditions.time_ranges.item(-1))
+        if (position := positions.get(source.synopsis_index)) is None:
+            yield WeightedRows(stored.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(source.strata)))
+            continue
+        table = SourceTable(compiled.table.sources[position : position + 1], *compiled.table[1:])
+        groups = np.unique(source.groups, return_inverse=True)[1] if np.count_nonzero(source.groups) else source.groups
+        levels, row_count = _choose_levels(table, groups, times, float(row_budget), stored.level, min_level)
+        charge_bytes(int(_ROW_BYTES * row_count), "the sampled rows")
+        yield WeightedRows(stored.rows, *_list_rows(table, levels, *times))
+
+
+def list_rows(view: TableView, choice: StratumChoice, conditions: Conditions, row_budget: float) -> WeightedRows:
     """Read about `row_budget` rows or fewer from the first to the last passing time. The groups get equal parts.
 
-    Return those that pass the conditions on numbers and categories. The sample of `min_level` is large enough.
+    Return those that pass the conditions on numbers and categories.
     """
-    stored, (start, end) = view.synopses[choice.synopsis_index], conditions.time_ranges[[0, -1], [0, 1]].tolist()
-    source = Source(
-        choice.synopsis_index, stored, choice.columns, choice.strata, choice.group_ids, conditions, NO_VALUE
-    )
-    if not (compiled := compile_sources(view, [source], [*conditions.numbers, *conditions.code_masks], 0)).sources:
-        return WeightedRows(stored.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(choice.strata)))
-    groups = np.unique(choice.group_ids, return_inverse=True)[1] if choice.group_ids.any() else choice.group_ids
-    levels, row_count = _choose_levels(compiled.table, groups, (start, end), float(row_budget), stored.level, min_level)
-    charge_bytes(int(_ROW_BYTES * row_count), "the sampled rows")
-    return WeightedRows(stored.rows, *_list_rows(compiled.table, levels, start, end))
+    (listed,) = list_rows_by_synopsis(view, [choice], conditions, [row_budget], [0])
+    return listed
 
 
 def evaluate_listed_rows(

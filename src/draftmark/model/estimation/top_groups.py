@@ -15,7 +15,7 @@ from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import add_distances, shrink_miss_rate
 from draftmark.model.estimation.operands import can_be_null, choose_operand, describe_operand
 from draftmark.model.estimation.passes import outline_cells
-from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows
+from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows_by_synopsis
 from draftmark.model.estimation.scattered_rows import (
     DECODED_ROW_COST,
     collect_rows,
@@ -132,13 +132,15 @@ def _screen_groups(
         conditions = compile_conditions(view, And((evaluation.aggregation.predicate, measure_filter)))
     choices = Grouping(view, (), conditions).get_choices(conditions)
     row_counts = [view.synopses[choice.synopsis_index].row_count for choice in choices]
-    for choice, row_count in zip(choices, row_counts, strict=True):
-        index, value = choice.synopsis_index, describe_operand(view, choice.synopsis_index, conditions, name)
-        magnitude = max(min(value.max_scaled_positive, value.max_match), 0.0) if name else 1.0
-        fraction = _compute_joint_quantile(evaluation, top) ** 2 * magnitude / max(_SCREEN_SHARE * threshold, 1e-300)
-        min_level = int(np.count_nonzero(fraction <= FRACTIONS[1:]))
-        listed = list_rows(view, choice, conditions, row_budget * row_count / sum(row_counts), min_level)
-        listed, values = evaluate_listed_rows(view, index, listed, conditions, name)
+    row_budgets = [row_budget * row_count / sum(row_counts) for row_count in row_counts]
+    operands = [describe_operand(view, choice.synopsis_index, conditions, name) for choice in choices]
+    magnitudes = [max(min(each.max_scaled_positive, each.max_match), 0.0) if name else 1.0 for each in operands]
+    quantile = _compute_joint_quantile(evaluation, top)
+    fractions = quantile**2 * np.array(magnitudes) / max(_SCREEN_SHARE * threshold, 1e-300)
+    min_levels = (fractions[:, None] <= FRACTIONS[1:]).sum(1).tolist()
+    samples = list_rows_by_synopsis(view, choices, conditions, row_budgets, min_levels)
+    for (index, *_), magnitude, sample in zip(choices, magnitudes, samples, strict=True):
+        listed, values = evaluate_listed_rows(view, index, sample, conditions, name)
         _add_totals(locate_rows(grouping, index, listed.rows, listed.indices), listed.weights, values, sums)
         max_weighted = max(max_weighted, magnitude * listed.scales.max())
     highs = _bound_totals(evaluation, top, sums, max_weighted)
