@@ -46,6 +46,26 @@ Of 400 queries on `freight`, 396 kept all bounds to 6 digits. The others changed
 100 changed on the other tables, mostly top groups. The cause was not traced; ties that depend on rounding or on the order
 of the groups would explain it. Estimates changed in a fifth, since the regression samples cells in their new order.
 
+## Less Python for top groups and labels
+
+The workload was seed 7's standard mix on 8 runs of 400M rows, with a budget of 500,000 and a new view every 100 queries.
+Three changes together take 0.98 of the time (0.977, 0.987 and 0.985), and all 400 answers are the same to 6 digits:
+
+- The screen of top groups compiles its filters once for all runs.
+- Labels come from Arrow's `array_take`, without the wrappers of `Array.take`.
+- A kernel intersects ranges.
+
+No change's own gain was measurable: against the version without it, each took 0.98, and the same code against itself 0.97.
+
+**Taking turns has a bias.** Of two processes that run each query in turn on one vCPU, the second takes 0.975 of the time of
+the first with the same code, probably since it finds the mapped runs in the caches. Each ratio above for the three changes
+is the geometric mean of both orders: 0.958 to 0.963 with the new version second, and 0.997 to 1.015 with it first. The 0.95
+of the previous section may include this bias.
+
+Two guesses were wrong. The results that are cached for a view are cheap: the lines that rebuild them have about 1% of the
+profile. Arrow's `filter` instead of `take`, for 18,000 ascending labels, took 0.7 of the time with all of them, but 1.2 with
+97% and 1.5 to 2.5 with 55 to 80%, and was removed.
+
 ## The roofline
 
 One vCPU reads 10 to 11 GB/s with prefetching, and 7 without. A mean query scans 8 MB, which takes 0.8 ms. The first guess
