@@ -1,6 +1,6 @@
 # Independent test of the estimator and learned controls
 
-Someone who wrote none of the code tested aa5e568b, and repeated parts on 5e1b3a53 and 68f5454c. The clusters had three nodes and two
+Someone who wrote none of the code tested aa5e568b, and repeated parts on later commits, up to 517aabac. The clusters had three nodes and two
 gateways on three cores. DuckDB gave the truths.
 
 ## Finds
@@ -39,11 +39,13 @@ queries, also after `OPTIMIZE TABLE` and after a `DELETE` of other rows. No lite
 ## Reduced budgets
 
 On 3M rows, overload left the certified share at 49.6%, so a table of that size does not test the minimum budget. `benchmarks.planted_tables`
-therefore ran with `Effort.reduce_budget`, on 12 tables of up to 1M rows and 1,200 queries for each budget. It reported no failure.
+therefore ran with `Effort.reduce_budget`, with 100 queries on each seed's table of up to 2M rows. It reported no failure.
 
 | Budget | Seeds | Covered, in the worst size band | Certified, from 100,000 rows |
 |---|---|---|---|
 | 2M sampled rows | 9100 to 9111 | 99.3% | 66% |
+| 300,000, on 68f5454c | 9300 to 9329 | 99.4% | 61% |
+| 300,000, on 517aabac | 9400 to 9408 | 99.5% | 66% |
 | 30,000 | 9200 to 9211 | 99.7% | 43% |
 
 ## Watermarks across gateways

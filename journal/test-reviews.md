@@ -128,7 +128,7 @@ It had no `FILTER` at first, so it missed a lower bound of 1 in a group without 
 
 ## The second round on speed
 
-Every change to an existing test between 55da33b and 68f5454c, checked by someone who wrote none. No assertion had to be restored. No seed, row count or
+Every change to an existing test between 55da33b and 517aabac, checked by someone who wrote none. No assertion had to be restored. No seed, row count or
 timeout changed, and neither did `scripts` or `.ci`. Added tests and renamed parameters are omitted.
 
 | Test | Change | As strict? |
