@@ -3,7 +3,7 @@
 **Problem.** The cluster had no backup. One of 60 TB takes hours, so it must run under ingest, deletions and failovers, resume,
 and write only new rows the next time. A restored cluster must also continue its streams and loads without a lost or repeated row.
 
-This entry describes format 1. `bug-backup-damage-undetected.md` and `bug-overlapping-backups.md` say why format 2 differs.
+This entry describes format 1. `bugs/backup-damage-undetected.md` and `bugs/overlapping-backups.md` say why format 2 differs.
 
 ## Which rows a file holds
 

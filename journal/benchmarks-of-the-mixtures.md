@@ -362,7 +362,7 @@ Training kept up, with at most 27 deltas. Gateways used 55 ms of CPU per query, 
 The checks of promises 2 to 4 found no violation in 271,316 answers. **Promise 1 was checked fully only for the backfill.** One of six
 producers was ended before it wrote its acknowledgements, so the checker flags 14,568 later counts as too high, and the totals were not
 compared with the generator's. The excess never fell, and was always a whole number of batches. Visibility is that of the other five
-producers. Both checks passed on 50 servers, at commit dac3fec. A [fault test of 260 nodes](bug-counts-on-many-nodes.md) on 11 cores
+producers. Both checks passed on 50 servers, at commit dac3fec. A [fault test of 260 nodes](bugs/counts-on-many-nodes.md) on 11 cores
 found no missing or duplicate row, but **failed** `progress`: after the controller was paused, a batch took 82 s to become visible.
 That load needs more cores: on eight, 260 nodes stall without any fault, and 190 pass.
 

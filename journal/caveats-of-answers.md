@@ -4,11 +4,11 @@ Each entry says whether the caveat still admits a wrong answer under default set
 
 | Caveat | State |
 |---|---|
-| X24: `HAVING` and `LIMIT` act on estimates | No fix within the timeout: only a scan decides a near tie, and listing every contender would break `LIMIT`. `auto` scans the contenders as time allows, and `max_error_met` is false if one remains. A selection that feeds a row filter or a value without width now [needs proof](bug-equal-bounds-without-proof.md). |
+| X24: `HAVING` and `LIMIT` act on estimates | No fix within the timeout: only a scan decides a near tie, and listing every contender would break `LIMIT`. `auto` scans the contenders as time allows, and `max_error_met` is false if one remains. A selection that feeds a row filter or a value without width now [needs proof](bugs/equal-bounds-without-proof.md). |
 | X25: `answer_columns = off` | Not a default. A group that may be empty is now an error unless one of its values is NULL or near 0, and the notice bounds every row (`tests/postgres/test_hidden_columns.py`). An undecided `LIMIT` still has only the notice "max_error not met", since an error would refuse ordinary top-N charts. |
-| X28: `may_be_empty` from statistics | [Fixed](bug-certain-claims-without-proof.md), and now also over a filtered subquery. |
+| X28: `may_be_empty` from statistics | [Fixed](bugs/certain-claims-without-proof.md), and now also over a filtered subquery. |
 | X29: seven standard deviations | Neither use is a certain claim. A sampled percentile always has width. The limit of a rounded sum only clips an interval, which keeps its width; proofs use the count's limits times the values' range instead, and pruning uses exact totals. The worst case of the dither grows with the rows, not with their root, so using it for the clip would widen small groups and prove nothing more. |
-| X30: top identifiers from a sample | No proof is possible without a total for each identifier. The selection [holds at the stated confidence](bug-top-identifiers-omit-leader.md), or `max_error_met` is false. A query that combines those rows now needs a scan. |
+| X30: top identifiers from a sample | No proof is possible without a total for each identifier. The selection [holds at the stated confidence](bugs/top-identifiers-omit-leader.md), or `max_error_met` is false. A query that combines those rows now needs a scan. |
 | X31: audits | They only widen later answers, and no interval or claim relies on them. Checking each answer is the scan that the models replace. Unlisted groups are excluded by hard limits, which the sweep checks. |
 | X32: double precision | The result is within a double's rounding, and its Arrow type says so. `floor` of an average of 2⁶² + 1.5 is the mathematical 2⁶² + 1, where PostgreSQL rounds first and gives one more. |
 | X32: overflow is no error | The answer is the mathematical value, where PostgreSQL has none. Raising the error needs each row, and so a scan. |
@@ -18,7 +18,7 @@ Each entry says whether the caveat still admits a wrong answer under default set
 | Contradiction | Settlement |
 |---|---|
 | 1: bounds for only 20 rows | The notice now bounds the other rows too. |
-| 2: 93.3% on one table | [Fixed](bug-cdn-requests-undercovered.md). |
+| 2: 93.3% on one table | [Fixed](bugs/cdn-requests-undercovered.md). |
 | 3: 2% and 300 ms | Both are performance figures, and the README states how far they are met. A wider answer says so. Only a query that the models cannot answer, or answer slowly, takes up to 10 s. |
 | 6: exact totals | `docs/intervals.md` has the condition of 32 hosts. |
 | 15: `model` scans joined tables; digits | `docs/http.md` names both. Its encodings lose no digit of a result's type. |

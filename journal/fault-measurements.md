@@ -93,10 +93,10 @@ While one machine fails, the figures leave out requests through its own gateways
 | 1911 | e0651dc | 60 million | No rule was violated. |
 | 1912 | 1b877ae | 58 million | No rule was violated. This is the only run with the present models. |
 
-Seed 1911 **failed** `progress` at c292406 under two one-way cuts, when the nodes were [short of CPU](bug-slow-ticks.md#the-run-of-seed-1911-at-c292406).
-A run of nine scenarios with seed 2117 **failed** `retention`: a returned shard's rows [expired 2.5 s late](bug-retention-waits-for-lagging-shard.md).
+Seed 1911 **failed** `progress` at c292406 under two one-way cuts, when the nodes were [short of CPU](bugs/slow-ticks.md#the-run-of-seed-1911-at-c292406).
+A run of nine scenarios with seed 2117 **failed** `retention`: a returned shard's rows [expired 2.5 s late](bugs/retention-waits-for-lagging-shard.md).
 The next table has the worst figures of three earlier full runs: two that passed, at 8802aa2 and 08f0e76, and one of seed 1910 at 3a8ce08, which failed on a
-[bug that is now fixed](bug-returning-shard-refuses-as-of.md).
+[bug that is now fixed](bugs/returning-shard-refuses-as-of.md).
 
 | Fault (the worst of each kind) | Longest write | Longest until visible | Slowest exact query | Query p99 |
 |---|---|---|---|---|

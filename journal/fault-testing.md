@@ -204,7 +204,7 @@ The restore went into the same cluster, after the load had ended.
 ## Version 0.4
 
 The earlier halves' lists were not kept, so these are the first and last 27 scenarios in the order of seed 1910. They ran at once,
-on five and six cores of a shared host, before [abandoned deltas](bug-abandoned-deltas.md) were cancelled. No safety rule was violated.
+on five and six cores of a shared host, before [abandoned deltas](bugs/abandoned-deltas.md) were cancelled. No safety rule was violated.
 
 | Local run | Source | Scenarios | Rows | Result |
 |---|---|---|---|---|
@@ -219,7 +219,7 @@ and an exact query without `as_of` typically took 1 to 3 s.
 
 With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended by an outer limit of 130 s and has no verdict.
 
-[Traced runs](bug-slow-ticks.md) then found two causes of slow ticks. Each run below had eight cores of a shared host, unless it says otherwise.
+[Traced runs](bugs/slow-ticks.md) then found two causes of slow ticks. Each run below had eight cores of a shared host, unless it says otherwise.
 
 | Local run | Source | Scenarios | Result |
 |---|---|---|---|
@@ -228,17 +228,17 @@ With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended
 | The same | About 9875be5 | 9 | Clean; 7.2 s |
 | Seed 1910, traced, on four cores | 189c1a4 | 8 | Clean; 4.4 s |
 | The same | 9875be5 | 8 | Clean; 6.5 s |
-| Seed 1910 | 3a8ce08 | 54 | **`progress`**, in `cut-node-controller`: [a refused `as_of`](bug-returning-shard-refuses-as-of.md), and no stall |
+| Seed 1910 | 3a8ce08 | 54 | **`progress`**, in `cut-node-controller`: [a refused `as_of`](bugs/returning-shard-refuses-as-of.md), and no stall |
 | Seed 1911 | 08f0e76 | 54 | Clean; 4.6 s under cuts, and 6.5 s in `kill-controller` and `rolling-restart` |
 | Seed 1910 | 8802aa2 | 54 | Clean; 4.3 s under cuts |
-| Seed 2117, on shared cores | About ca2aee2 | 9 | **`idempotency`, `unexpected_rows`, `retention`**: a [new fix](bug-retry-acknowledges-expired-rows.md) let a resend revive expired rows, and others expired late. 88507c8 and 3ae59de fix both. |
+| Seed 2117, on shared cores | About ca2aee2 | 9 | **`idempotency`, `unexpected_rows`, `retention`**: a [new fix](bugs/retry-acknowledges-expired-rows.md) let a resend revive expired rows, and others expired late. 88507c8 and 3ae59de fix both. |
 | Seeds 2117 and 2118, on shared cores | About 3ae59de | 2 each | Clean |
-| Seed 2117, on shared cores | About 3ae59de | 9 | **`retention`**, by 2.5 s: [open](bug-retention-waits-for-lagging-shard.md). A time limit cut its last phase, so its two `progress` violations are inconclusive. |
+| Seed 2117, on shared cores | About 3ae59de | 9 | **`retention`**, by 2.5 s: [open](bugs/retention-waits-for-lagging-shard.md). A time limit cut its last phase, so its two `progress` violations are inconclusive. |
 | Seed 1911 | c292406 | 54 | **`progress`**, in `cut-coordinator-gateway-one-way` and `cut-node-controller-one-way`: exact queries failed or timed out, and visibility took 15.1 s. No safety rule was violated. Both fell within three minutes in which two test suites used the host's other cores and its disk, and in which the other faults were slow too. That this was the cause is not shown. |
 
 ### The failed run of seed 1911
 
-These are all runs of the search for [its cause](bug-slow-ticks.md#the-run-of-seed-1911-at-c292406), and for that of the [stall on 260 nodes](bug-busy-controller-deposed.md).
+These are all runs of the search for [its cause](bugs/slow-ticks.md#the-run-of-seed-1911-at-c292406), and for that of the [stall on 260 nodes](bugs/busy-controller-deposed.md).
 Other work used the host's other cores. All but the marked one had a hook that times each phase of a tick. No safety rule was violated.
 
 Seed 1911 at 43fdf67, with `cut-coordinator-gateway-one-way` and `cut-node-controller-one-way`. The four runs on two cores ran at once, with the training slots and niceness of eight cores.

@@ -11,8 +11,8 @@ Clients sent keyed, permanent and unkeyed batches with retries and concurrent du
 | Seed | Cluster | Events | Faults | Result |
 |---|---|---|---|---|
 | 301 | Five nodes and etcd | 27,240 | 59 kills, pauses, cuts, drains, clock steps, and full, slow, empty and old disks | Clean |
-| 302 | Three zones | 21,983 | 13, one at a time: a zone killed, paused, cut or erased, an etcd member replaced, and etcd's quorum lost | Safe; [one zone refused queries](bug-cut-link-to-etcd-leader.md) |
-| 303 | Three zones; table changes and `TRUNCATE` | 15,247 | 67 of those kinds, overlapping, and wrong clocks | [Rows expired early](bug-delayed-tick-expires-rows-early.md) |
+| 302 | Three zones | 21,983 | 13, one at a time: a zone killed, paused, cut or erased, an etcd member replaced, and etcd's quorum lost | Safe; [one zone refused queries](bugs/cut-link-to-etcd-leader.md) |
+| 303 | Three zones; table changes and `TRUNCATE` | 15,247 | 67 of those kinds, overlapping, and wrong clocks | [Rows expired early](bugs/delayed-tick-expires-rows-early.md) |
 | 304 | Three zones | 31,333 | 92, likewise | Rows expired early |
 | 305 | As 303, on five hosts, with compactions of etcd | 16,943 | 61, likewise | Clean |
 | 306 | Three zones | 10,128 | 50 pauses of etcd's leader | Clean |

@@ -10,14 +10,14 @@ cluster of separate processes, at 43fdf67 or, for 1.8, 1.19 and the directory of
 | 1.2 | The deletions of 1.4 and 1.5, then 150 s for the purge and a kill of all nodes | Held |
 | 1.3 | `RENAME TO` onto a name being freed, a re-created column, and an upload that spans rename, create and drop | Held |
 | 1.4 | 42 deletions with asyncpg parameters, against PostgreSQL 15 | Same rows, or refused |
-| 1.5 | About 260 conditions and statements, against PostgreSQL 15 | **Partly open:** [seven spellings](bug-deletion-after-rejected-session-command.md) and two documented differences (overflow, an alias in `HAVING`) delete where PostgreSQL fails |
-| 1.6 | About 50 sequences of session commands, against PostgreSQL 15 | **Broke;** [fixed](bug-deletion-after-rejected-session-command.md) |
+| 1.5 | About 260 conditions and statements, against PostgreSQL 15 | **Partly open:** [seven spellings](bugs/deletion-after-rejected-session-command.md) and two documented differences (overflow, an alias in `HAVING`) delete where PostgreSQL fails |
+| 1.6 | About 50 sequences of session commands, against PostgreSQL 15 | **Broke;** [fixed](bugs/deletion-after-rejected-session-command.md) |
 | 1.7 | 12 rows of 16 MB in 255 columns, among 20,000 empty rows | Held |
 | 1.8 | 152 MiB on logs of 2.5 MB/s, with the gateway and a node killed during the first attempt | Stored once, after two 503s |
 | 1.9 | Two hosts: a gateway 400 days ahead, all clocks behind, the survivors of a failover ahead, steps of 2 s, oscillation | No row expired |
 | 1.10 | Displaced disks return while the source of a recovery restarts. An only copy gets an earlier manifest, or loses its manifest, marker or log. | No segment was deleted; the only copy refused to answer |
 | 1.11 | A paused node is replaced twice, by an empty directory and a copy, and all three resume without etcd | None of 3,750 rows lost |
-| 1.12 | 12 s of flipped bits, short reads, ESTALE and EIO; wrong or failed reads of four kinds of file during a start | **Broke** under EIO; [fixed](bug-two-stores-discarded-at-once.md). Misread markers on all nodes stay **open**. |
+| 1.12 | 12 s of flipped bits, short reads, ESTALE and EIO; wrong or failed reads of four kinds of file during a start | **Broke** under EIO; [fixed](bugs/two-stores-discarded-at-once.md). Misread markers on all nodes stay **open**. |
 | 1.13 | An only copy's segment is absent for 3 s; its last rows in the log are flipped; its store is emptied | No acknowledgement while absent, then resumed; no answer in the other two |
 | 1.14 | 6,281 sends of permanent and ordinary keys beside overlapping `TRUNCATE` and `DELETE`, with a retention | No row twice |
 | 1.15 | The outage of 26.5 hours, with the gateway killed, an added column, a kill of all nodes and two retries at once | 64 batches stored once |

@@ -22,7 +22,7 @@ Settled training traffic grew by at most 0.04 points on `freight`, `ad_bids` and
 | Seed | Case | Cause |
 |---|---|---|
 | 4177, 5310 | `attack_rare_groups`, own, 1 host: 88 to 95% of the largest cells, off by about 0.3% | A filter rejects new rare lanes, which get the times of their coarse bin in a short range. An expected failure in `tests/model/test_rare_groups.py` shows it. |
-| 4177 | `payments`, ad hoc: one query with gross misses. `cdn_requests`, own: 94.7% of large cells | [Interactions within one key](bug-gross-misses-of-single-keys.md) |
+| 4177 | `payments`, ad hoc: one query with gross misses. `cdn_requests`, own: 94.7% of large cells | [Interactions within one key](bugs/gross-misses-of-single-keys.md) |
 | 4177 | `attack_incidents`, own, both states: one of 12 queries with large cells misses narrowly | Probably chance: all such cells were covered on seed 5310. |
 | 4177, 5309 | `flights`, own, streaming on 64 hosts: the cancellations of 8 February are 6 [0, 411] for 472 | See below |
 | 5309 | `attack_wide` and `shipments_3`, stress, settled on 1 host: 0.27 and 0.12% gross misses | See below. The first is one average under three filters, 3.8% off at ±0.9%. |
@@ -37,7 +37,7 @@ least 96%. Filters that select new rare lanes in ranges of 6 minutes to 80 hours
 ## Three more seeds
 
 The same survey ran on seeds 6421, 7433 and 8547. Each gross miss that failed a mix was traced, as were those of seeds 5309 and 91. *Old* is the code
-of the first survey, *mid* has the fixes of the first seven causes below, and *new* has all, with the later ones for [sums in cut bins](bug-sums-change-within-a-cut-bin.md) and for values that share a bin. Some runs were stopped early, for lack of time.
+of the first survey, *mid* has the fixes of the first seven causes below, and *new* has all, with the later ones for [sums in cut bins](bugs/sums-change-within-a-cut-bin.md) and for values that share a bin. Some runs were stopped early, for lack of time.
 
 | Seed, code | Jobs of 54 | Coverage; of 10,000+ rows | Gross misses | Certified | Refused | Failed combinations |
 |---|---|---|---|---|---|---|
@@ -55,15 +55,15 @@ sums in up to 3% of a table's large cells. It also did not help the case that it
 
 | Case | Cause |
 |---|---|
-| `attack_wide`, 5309 | [The mixture's variance](bug-mixture-variance-too-small.md) |
-| `shipments_3`, 5309; `freight`, 6421 | [Drift within a cut bin](bug-drift-within-a-cut-bin.md), of rows and of sums |
-| `flights`; `shipments_2`, 6421 | [The share of a cut fine bin, and the disregarded sample](bug-cut-fine-bin-of-integers.md) |
-| `ad_bids`, 91 | [Keys without sums](bug-interaction-of-keys-without-sums.md) |
-| `attack_cycles`, 6421 | [A dependence that changes in time](bug-interaction-changes-in-time.md) |
-| `payments`, 6421 | [A small neighboring bucket](bug-small-bucket-hides-a-trend.md) |
-| `ad_bids`, 7433, 1 host | [An auxiliary count](bug-auxiliary-count-moves-an-exact-sum.md) |
-| `ad_bids`, 8547 | [One bucket of totals](bug-window-without-totals-in-time.md) |
-| `ad_bids`, 7433, 64 hosts | [The odds ratio of a small cell](bug-odds-ratio-of-a-small-cell.md). Open. |
+| `attack_wide`, 5309 | [The mixture's variance](bugs/mixture-variance-too-small.md) |
+| `shipments_3`, 5309; `freight`, 6421 | [Drift within a cut bin](bugs/drift-within-a-cut-bin.md), of rows and of sums |
+| `flights`; `shipments_2`, 6421 | [The share of a cut fine bin, and the disregarded sample](bugs/cut-fine-bin-of-integers.md) |
+| `ad_bids`, 91 | [Keys without sums](bugs/interaction-of-keys-without-sums.md) |
+| `attack_cycles`, 6421 | [A dependence that changes in time](bugs/interaction-changes-in-time.md) |
+| `payments`, 6421 | [A small neighboring bucket](bugs/small-bucket-hides-a-trend.md) |
+| `ad_bids`, 7433, 1 host | [An auxiliary count](bugs/auxiliary-count-moves-an-exact-sum.md) |
+| `ad_bids`, 8547 | [One bucket of totals](bugs/window-without-totals-in-time.md) |
+| `ad_bids`, 7433, 64 hosts | [The odds ratio of a small cell](bugs/odds-ratio-of-a-small-cell.md). Open. |
 | `flights`, own, 6421, mid | Chance. The blizzard's count now rests on its sampled rows: 83, 81 and 114 on three seeds, where 108 are expected. With nine statements, one narrow miss fails the mix. |
 | `shipments_2` and `shipments_3`, 6421 | A window's late-arriving rows lie at one end of a cut bin of `received_at`: 22,428 [22,109, 22,800] for 23,591. With the new code it is a narrow miss, up to 23,393. |
 
@@ -87,7 +87,7 @@ Two combinations failed on 64 hosts:
 
 | Case | Cause |
 |---|---|
-| `attack_tails`, ad hoc, settled: 0.11% gross misses among all cells | [Correlations of a mostly NULL column](bug-correlations-of-mostly-null-columns.md). Fixed. |
+| `attack_tails`, ad hoc, settled: 0.11% gross misses among all cells | [Correlations of a mostly NULL column](bugs/correlations-of-mostly-null-columns.md). Fixed. |
 | `attack_rare_groups`, own, streaming: 91.2% of large cells. On seed 8547, settled: 94.4%. | Chance, as below. Nothing was changed, and both still fail. |
 
 In both of those runs, one total missed: that of a measure over all large lanes, by 1.14 and 1.05 half-widths, or about 0.06% of the value. Its only error is the dither of the hosts'
@@ -98,6 +98,6 @@ gives 0.392. Six were at a bound or beyond it, to two digits, so the interval co
 Single gross misses within the limit were not traced. The one with over 10,000 rows is a carrier of `many_to_many`, streaming on 64 hosts, under filters on the cost and the
 pieces: 8,972 [8,696, 9,256] for 10,628.
 
-All 54 jobs ran again at 2c423dc, with the fixes of the correlations, of [sparse measures](bug-mixture-misplaces-a-sparse-measure.md), of
-[rejected pairs](bug-rejected-pair-holds-the-excess.md) and of merged keys. Coverage was 99.86%, and 99.71% for large cells. As before, 59.1% were certified and 76 queries were refused; no table lost over 0.11 points of
+All 54 jobs ran again at 2c423dc, with the fixes of the correlations, of [sparse measures](bugs/mixture-misplaces-a-sparse-measure.md), of
+[rejected pairs](bugs/rejected-pair-holds-the-excess.md) and of merged keys. Coverage was 99.86%, and 99.71% for large cells. As before, 59.1% were certified and 76 queries were refused; no table lost over 0.11 points of
 its certified share. Only the mix of `attack_rare_groups` failed. The 500 hosts were not run again.

@@ -1,7 +1,7 @@
 # A retry after `recover-shard` stores the lost rows
 
 **Problem.** A recovery lost 690 of 3,000 rows. Resending the 30 batches got 409 `already_exists` for good, which
-[an earlier fix](bug-retry-after-recovery.md) had chosen over duplicates. Its advice, to delete the batch's rows and use a new key, needs a
+[an earlier fix](bugs/retry-after-recovery.md) had chosen over duplicates. Its advice, to delete the batch's rows and use a new key, needs a
 condition that selects them, and most tables have none. A producer that repeats until it gets 200 never ended.
 
 To store only the lost rows, a retry needs the first attempt's routing. A finished record has none, and may be lost itself.

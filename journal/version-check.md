@@ -1,6 +1,6 @@
 # A new version beside a running cluster
 
-**Problem.** The first node of a new version [fences all older processes](bug-old-version-accepted.md), which keeps them from corrupting
+**Problem.** The first node of a new version [fences all older processes](bugs/old-version-accepted.md), which keeps them from corrupting
 records. So one upgraded node stopped a running cluster, with no way back. The fence must stay, but only for a cluster that has stopped.
 Releases 0.3.0 and 0.4.0 cannot be changed, hold no lease, and do not register their gateways.
 
@@ -16,7 +16,7 @@ A paused node, or a gateway without nodes, shows neither. The fence still ends t
 once `topology/refusal` is set. So format 3 always sets that key, and has another for a real refusal. A process of format 3 exits by itself when the
 settings show a later version. The commands of a local cluster also see its pid files, and refuse before they stop anything.
 
-`identity.json` has format 2, which is written only after the cluster's upgrade. This closes [the downgrade](bug-downgrade-changes-directory.md).
+`identity.json` has format 2, which is written only after the cluster's upgrade. This closes [the downgrade](bugs/downgrade-changes-directory.md).
 
 From 0.5.0 on, [rolling upgrades](rolling-upgrades.md) replace this.
 

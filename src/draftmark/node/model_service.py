@@ -64,7 +64,7 @@ async def open_model_service(context: ProcessContext, host: ReplicaHost) -> Asyn
     distributor = FileDistributor(context)
     files = _FileService(context, distributor)
     tasks, receiver, plans = TaskRegistry(), OutputReceiver(), PlanCache(context)
-    # Each thread that competes for the GIL delays every callback of the event loop; see journal/bug-slow-ticks.md.
+    # Each thread that competes for the GIL delays every callback of the event loop; see journal/bugs/slow-ticks.md.
     small_job_lock = ExpiringLock(SMALL_JOB_HOLD_S)
     memory_budget = create_training_budget(context)
     trainer = ShardTrainer(context, host, receiver, plans, small_job_lock, memory_budget)
