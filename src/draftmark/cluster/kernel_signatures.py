@@ -67,6 +67,8 @@ class SignatureTable(msgspec.Struct):
                 return types.BaseTuple.from_types(list(map(self._decode_type, items)))
             case ["literal", value]:
                 return types.literal(value)
+            case ["scalar", name] if name == str(bytes_type := numba.typeof(b"")):
+                return bytes_type
             case ["scalar", name] if hasattr(types, name):
                 return getattr(types, name)
         raise ValueError(f"the recorded type {self.type_entries[index]} is unknown or outdated")
