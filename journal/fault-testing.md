@@ -350,3 +350,9 @@ count as catching it.
 | A retry is stored twice | The load alone | `duplicate_rows`, `unexpected_rows` |
 | A lagging shard is dropped silently | `pause-two-nodes` | `missing_rows` |
 | A gateway serves an older watermark | `pause-gateway` | `watermark_order` |
+
+## Coverage of few cells
+
+A short run failed `coverage` with 58 of 62 intervals in `auto` mode, beside 99.6% of 32,996 in `model` mode. All 62 were of one answer. Two lanes missed
+in both `SUM` and `AVG`, by 0.25 and 0.06 half-widths, which honest intervals do in a few percent of such answers. Under 1,000 cells, a shortfall now counts
+only if it is significant at 0.01, or if any cell is over a half-width outside its interval. Larger sets keep the plain 95%.

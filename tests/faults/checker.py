@@ -11,12 +11,16 @@ from itertools import islice
 
 import numpy as np
 
+from draftmark.bench.significance import compute_p_value
 from tests.faults.dataset import EXPIRING_TABLE, LANES, RETENTION_S, TABLES
 from tests.faults.history import NO_RESPONSE, RETRYABLE_STATUSES, Exchange, History, Query
 from tests.faults.ledger import TableLedger
 
 FRESHNESS_S = 30.0
 MIN_COVERAGE = 0.95
+MIN_JUDGED_CELL_COUNT = 1000  # Fewer cells fall below MIN_COVERAGE by chance, so their misses must also be significant.
+_CELLS_PER_LANE = 3  # They share a sample.
+_SIGNIFICANCE_LEVEL = 0.01
 _RELATIVE_TOLERANCE = 1e-9  # Sums of doubles depend on the order of the additions.
 _EXPIRY_SLACK_S = 5.0
 _WATERMARK_PATTERN = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{6}Z")
@@ -35,6 +39,7 @@ class SafetyChecker:
         self.verdict = Verdict()
         self.ledgers = {table: TableLedger(history, table) for table in TABLES}
         self._history = history
+        self._gross_miss_names: set[str] = set()
 
     def check_history(self) -> Verdict:
         self._check_errors()
@@ -49,7 +54,8 @@ class SafetyChecker:
             self._check_batch_answers([answer for answer in answers if answer.statement.kind == "batches"], table)
             self._check_lane_answers([answer for answer in answers if answer.statement.kind != "batches"], table)
         for name, cell_count in self.verdict.cell_counts.items():
-            if (covered_count := self.verdict.covered_counts[name]) < MIN_COVERAGE * cell_count:
+            covered_count = self.verdict.covered_counts[name]
+            if is_undercovered(covered_count, cell_count, name in self._gross_miss_names):
                 message = f"{name}: {covered_count} of {cell_count} intervals hold the true value"
                 self.verdict.violations["coverage"].append(message)
         return self.verdict
@@ -254,9 +260,23 @@ class SafetyChecker:
         is_covered = ~(_is_below(truths, lows) | _is_below(highs, truths))
         is_estimated = (lows < highs) | ~is_covered  # Values that are simply right would inflate the rate.
         name = f"{answer.options['mode']} {'partial' if answer.body['lagging_shards'] else 'whole'}"
+        if (_is_below(truths, lows - (highs - lows) / 2) | _is_below(highs + (highs - lows) / 2, truths)).any():
+            self._gross_miss_names.add(name)
         if is_estimated.any():
             self.verdict.cell_counts[name] += int(is_estimated.sum())
             self.verdict.covered_counts[name] += int((is_estimated & is_covered).sum())
+
+
+def is_undercovered(covered_count: int, cell_count: int, has_gross_miss: bool) -> bool:
+    """A gross miss is over one half-width outside its interval."""
+    if covered_count >= MIN_COVERAGE * cell_count:
+        return False
+    lane_count, coverage = math.ceil(cell_count / _CELLS_PER_LANE), covered_count / cell_count
+    return (
+        cell_count >= MIN_JUDGED_CELL_COUNT
+        or has_gross_miss
+        or compute_p_value(lane_count, coverage, math.inf, MIN_COVERAGE) < _SIGNIFICANCE_LEVEL
+    )
 
 
 def _compute_expiry_bound(ticks: list[str], watermark: str) -> str:

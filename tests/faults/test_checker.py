@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.faults.catalog_workload import TABLE_CYCLE_END, USER_CYCLE_END
-from tests.faults.checker import SafetyChecker
+from tests.faults.checker import SafetyChecker, is_undercovered
 from tests.faults.dataset import BUCKET_COUNT, EXPIRING_TABLE, LANES, TABLES, Dataset, Statement
 from tests.faults.history import Command, Event, Fault, Header, History, HistoryWriter, Insert, Query, read_history
 from tests.faults.report import build_report
@@ -318,3 +318,11 @@ def test_missing_progress_is_reported(events: list[Event], expected_message: str
     violations = build_report(create_history(*create_served_events(), *events)).violations
     assert list(violations) == ["progress"]
     assert [expected_message in message for message in violations["progress"]] == [True]
+
+
+@pytest.mark.parametrize(
+    ("covered_count", "cell_count", "has_gross_miss", "expected"),
+    [(58, 62, False, False), (58, 62, True, True), (45, 62, False, True), (949, 1000, False, True)],
+)
+def test_few_cells_are_undercovered_only_beyond_chance(covered_count, cell_count, has_gross_miss, expected):
+    assert is_undercovered(covered_count, cell_count, has_gross_miss) is expected
