@@ -354,5 +354,7 @@ count as catching it.
 ## Coverage of few cells
 
 A short run failed `coverage` with 58 of 62 intervals in `auto` mode, beside 99.6% of 32,996 in `model` mode. All 62 were of one answer. Two lanes missed
-in both `SUM` and `AVG`, by 0.25 and 0.06 half-widths, which honest intervals do in a few percent of such answers. Under 1,000 cells, a shortfall now counts
+in both `SUM` and `AVG`, by 0.25 and 0.06 half-widths, and the next `model` answer had the same misses. At a true 95%, the old rule fails 46% of
+such answers. Under 1,000 cells, a shortfall now counts
 only if it is significant at 0.01, or if any cell is over a half-width outside its interval. Larger sets keep the plain 95%.
+An independent review accepted this, and had the test count lanes. It is weaker for small sets: of 31 lanes, 6 narrow misses fail where 2 did.

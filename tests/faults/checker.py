@@ -11,7 +11,6 @@ from itertools import islice
 
 import numpy as np
 
-from draftmark.bench.significance import compute_p_value
 from tests.faults.dataset import EXPIRING_TABLE, LANES, RETENTION_S, TABLES
 from tests.faults.history import NO_RESPONSE, RETRYABLE_STATUSES, Exchange, History, Query
 from tests.faults.ledger import TableLedger
@@ -19,7 +18,6 @@ from tests.faults.ledger import TableLedger
 FRESHNESS_S = 30.0
 MIN_COVERAGE = 0.95
 MIN_JUDGED_CELL_COUNT = 1000  # Fewer cells fall below MIN_COVERAGE by chance, so their misses must also be significant.
-_CELLS_PER_LANE = 3  # They share a sample.
 _SIGNIFICANCE_LEVEL = 0.01
 _RELATIVE_TOLERANCE = 1e-9  # Sums of doubles depend on the order of the additions.
 _EXPIRY_SLACK_S = 5.0
@@ -40,6 +38,7 @@ class SafetyChecker:
         self.ledgers = {table: TableLedger(history, table) for table in TABLES}
         self._history = history
         self._gross_miss_names: set[str] = set()
+        self._lane_misses: defaultdict[str, list[bool]] = defaultdict(list)  # The cells of a lane share a sample.
 
     def check_history(self) -> Verdict:
         self._check_errors()
@@ -55,7 +54,11 @@ class SafetyChecker:
             self._check_lane_answers([answer for answer in answers if answer.statement.kind != "batches"], table)
         for name, cell_count in self.verdict.cell_counts.items():
             covered_count = self.verdict.covered_counts[name]
-            if is_undercovered(covered_count, cell_count, name in self._gross_miss_names):
+            if covered_count < MIN_COVERAGE * cell_count and (
+                cell_count >= MIN_JUDGED_CELL_COUNT
+                or name in self._gross_miss_names
+                or has_significant_misses(sum(self._lane_misses[name]), len(self._lane_misses[name]))
+            ):
                 message = f"{name}: {covered_count} of {cell_count} intervals hold the true value"
                 self.verdict.violations["coverage"].append(message)
         return self.verdict
@@ -263,20 +266,18 @@ class SafetyChecker:
         if (_is_below(truths, lows - (highs - lows) / 2) | _is_below(highs + (highs - lows) / 2, truths)).any():
             self._gross_miss_names.add(name)
         if is_estimated.any():
+            self._lane_misses[name] += (~is_covered).any(axis=1)[is_estimated.any(axis=1)].tolist()
             self.verdict.cell_counts[name] += int(is_estimated.sum())
             self.verdict.covered_counts[name] += int((is_estimated & is_covered).sum())
 
 
-def is_undercovered(covered_count: int, cell_count: int, has_gross_miss: bool) -> bool:
-    """A gross miss is over one half-width outside its interval."""
-    if covered_count >= MIN_COVERAGE * cell_count:
-        return False
-    lane_count, coverage = math.ceil(cell_count / _CELLS_PER_LANE), covered_count / cell_count
-    return (
-        cell_count >= MIN_JUDGED_CELL_COUNT
-        or has_gross_miss
-        or compute_p_value(lane_count, coverage, math.inf, MIN_COVERAGE) < _SIGNIFICANCE_LEVEL
+def has_significant_misses(miss_count: int, lane_count: int) -> bool:
+    """A one-sided binomial test against MIN_COVERAGE."""
+    p_value = sum(
+        math.comb(lane_count, count) * (1 - MIN_COVERAGE) ** count * MIN_COVERAGE ** (lane_count - count)
+        for count in range(miss_count, lane_count + 1)
     )
+    return p_value < _SIGNIFICANCE_LEVEL
 
 
 def _compute_expiry_bound(ticks: list[str], watermark: str) -> str:

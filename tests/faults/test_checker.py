@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.faults.catalog_workload import TABLE_CYCLE_END, USER_CYCLE_END
-from tests.faults.checker import SafetyChecker, is_undercovered
+from tests.faults.checker import SafetyChecker, has_significant_misses
 from tests.faults.dataset import BUCKET_COUNT, EXPIRING_TABLE, LANES, TABLES, Dataset, Statement
 from tests.faults.history import Command, Event, Fault, Header, History, HistoryWriter, Insert, Query, read_history
 from tests.faults.report import build_report
@@ -320,9 +320,18 @@ def test_missing_progress_is_reported(events: list[Event], expected_message: str
     assert [expected_message in message for message in violations["progress"]] == [True]
 
 
+def test_misses_among_few_lanes_are_significant_only_beyond_chance():
+    assert [has_significant_misses(count, 31) for count in (2, 5, 6)] == [False, False, True]
+    assert not has_significant_misses(49, 999)
+
+
 @pytest.mark.parametrize(
-    ("covered_count", "cell_count", "has_gross_miss", "expected"),
-    [(58, 62, False, False), (58, 62, True, True), (45, 62, False, True), (949, 1000, False, True)],
+    ("factors", "expected_rules"), [((1.011, 1.001, 1.021), []), ((1.1, 1.09, 1.11), ["coverage"])]
 )
-def test_few_cells_are_undercovered_only_beyond_chance(covered_count, cell_count, has_gross_miss, expected):
-    assert is_undercovered(covered_count, cell_count, has_gross_miss) is expected
+def test_three_lanes_that_miss_violate_coverage_only_if_they_miss_grossly(factors, expected_rules):
+    def shift_intervals(rows):
+        for row in rows[:3]:
+            row[1:10] = np.outer(np.array(row[1:10:3]) / 1.01, factors).ravel().tolist()
+
+    answer = alter_answer(create_answer(10, 9, [0, 1, 2], "filtered"), shift_intervals)
+    assert list_violated_rules(answer) == expected_rules
