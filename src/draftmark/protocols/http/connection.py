@@ -214,7 +214,8 @@ class HttpConnection(asyncio.Protocol):
                 await channel.drain_output()
         except BaseException as error:
             self.abort_connection()
-            if isinstance(error, ConnectionError):
+            # A cancelled task would keep its traceback, and so the result, in a cycle with this connection.
+            if isinstance(error, ConnectionError | asyncio.CancelledError):
                 return
             raise
         if channel.transport.is_closing():
