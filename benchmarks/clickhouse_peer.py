@@ -8,9 +8,9 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.bench.generator import RowGenerator
-from draftmark.bench.query import Aggregate, Query
-from draftmark.column_types import ColumnType
-from draftmark.schema import TableSchema
+from draftmark.bench.query import Aggregate, BenchmarkQuery
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import TableSchema
 
 # SAMPLE reads only the granules with the lowest sampling keys, so the other rows are left out to save disk space.
 SAMPLE_RATES = (0.01, 0.1, 0.3)
@@ -112,10 +112,10 @@ class ClickHousePeer:
             )
             self._session.query(f"OPTIMIZE TABLE rollup_{index} FINAL")
 
-    def query_exact(self, query: Query) -> pa.Table:
+    def query_exact(self, query: BenchmarkQuery) -> pa.Table:
         return self._execute_select(query.sql)
 
-    def query_routed(self, sample_rate: float, query: Query) -> pa.Table:
+    def query_routed(self, sample_rate: float, query: BenchmarkQuery) -> pa.Table:
         """Answer as a tuned deployment would: exactly if the primary key prunes, else from a rollup or the sample."""
         schema = self._schema
         if query.query_class == "newest" or any(
@@ -135,7 +135,7 @@ class ClickHousePeer:
             sql = sql.replace(aggregate.sql, f"{aggregate.sql} / {sample_rate}")
         return self._execute_select(sql)
 
-    def _format_rollup_query(self, query: Query, rollup_name: str, sample_rate: float) -> str:
+    def _format_rollup_query(self, query: BenchmarkQuery, rollup_name: str, sample_rate: float) -> str:
         """The rollup answers for the whole hours of the time range, and the sample for the rest."""
         time_column, hour_conditions, filters = str(self._schema.time_column), [], []
         for condition in query.conditions:

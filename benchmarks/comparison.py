@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.bench.accuracy import AccuracyResult
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.summary import sort_rows, summarize_cells
 
 CONFIDENCE = 0.95
@@ -25,7 +25,9 @@ _REPORTED_STATISTICS = (
 )
 
 
-def score_answers(queries: Sequence[Query], answers: Sequence[pa.Table], truths: Sequence[pa.Table]) -> AccuracyResult:
+def score_answers(
+    queries: Sequence[BenchmarkQuery], answers: Sequence[pa.Table], truths: Sequence[pa.Table]
+) -> AccuracyResult:
     """An answer without _low and _high columns is scored with zero-width intervals."""
     result = AccuracyResult()
     for query, answer, truth in zip(queries, answers, truths, strict=True):
@@ -49,7 +51,7 @@ def compare_methods(
     return sort_rows(rows, group_columns)
 
 
-def average_by_class(queries: Sequence[Query], values: Sequence[float]) -> dict[str, float]:
+def average_by_class(queries: Sequence[BenchmarkQuery], values: Sequence[float]) -> dict[str, float]:
     classes = np.array([query.query_class for query in queries])
     return {"all": fmean(values)} | {
         name: fmean(np.array(values)[classes == name]) for name in sorted(set(classes.tolist()))

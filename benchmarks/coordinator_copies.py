@@ -12,8 +12,8 @@ from pathlib import Path
 import psutil
 
 from draftmark.cluster.admin import open_admin_context
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.node.coordinator_copy import _CopyService
-from draftmark.tasks import cancel_tasks
 from tests.coordinator.servers import CoordinatorServers, run_coordinator_servers
 
 UPDATE_COUNT = 20

@@ -21,7 +21,7 @@ import click
 from benchmarks.clickhouse_peer import ClickHousePeer
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.own_queries import read_own_statements
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.target import CpuMeter, Target
 from draftmark.cli.bench_options import Report, output_report, pass_datasets, pass_target
@@ -33,8 +33,8 @@ _TIMEOUT_MS = 600_000
 
 
 def time_queries(
-    queries: list[Query], run_query: Callable[[Query, int], int], measure_cpu_s: Callable[[], float]
-) -> dict[Query, tuple[float, float, int]]:
+    queries: list[BenchmarkQuery], run_query: Callable[[BenchmarkQuery, int], int], measure_cpu_s: Callable[[], float]
+) -> dict[BenchmarkQuery, tuple[float, float, int]]:
     """Return each answered query's median latency and mean CPU time in milliseconds, and its number of rows."""
     results = {}
     for query in queries:
@@ -72,7 +72,7 @@ def main(target: Target, dataset: DatasetSpec) -> Report:
         # OPTIMIZE TABLE keeps training from running beside the scans.
         watermark = client.query(f"OPTIMIZE TABLE {name}", timeout_ms=_TIMEOUT_MS).watermark
 
-        def run_exact(as_of: str | None, query: Query, run_index: int) -> int:
+        def run_exact(as_of: str | None, query: BenchmarkQuery, run_index: int) -> int:
             uncached_sql = query.sql + " " * run_index
             return client.query(uncached_sql, mode="exact", timeout_ms=_TIMEOUT_MS, as_of=as_of).table.num_rows
 

@@ -19,7 +19,7 @@ import numpy as np
 import psutil
 
 from benchmarks.streaming_simulation import PlanFiles
-from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView, ViewManifest
 from draftmark.gateway.host_cache import HostCache
 from draftmark.gateway.model_cache import ModelCache
 from draftmark.gateway.runs import planning
@@ -101,7 +101,7 @@ async def follow_stream(stream, cache_directory, budget_bytes, tick_count, barri
     deletions, start_s = [], time.monotonic()
     for index, (next_tick, view) in zip(range(tick_count + 1), stream.iterate_views(), strict=False):
         await asyncio.sleep((due_s := start_s + index * _TICK_S) - time.monotonic())
-        staged = LoadedManifest("", Manifest({table_id: view}))
+        staged = LoadedManifest("", ViewManifest({table_id: view}))
         is_loaded.clear()
         cache.start_table_loads(staged)
         await is_loaded.wait()

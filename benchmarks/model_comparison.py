@@ -18,7 +18,7 @@ from benchmarks.streamed_truth import compute_streamed_truths
 from draftmark.bench.accuracy import answer_from_models
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.disk_cache import write_cached_table
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.scoring import MAX_ERROR, score_answer
 from draftmark.bench.suite_job import SuiteJob, SuiteSettings, create_suite_generator
 from draftmark.bench.truth import list_truth_paths, load_truths
@@ -65,7 +65,7 @@ def _load_queries(dataset, directory):
         queries = [query for mix, count in query_counts.items() for query in by_mix[mix][:count]]
         directory.mkdir(parents=True, exist_ok=True)
         path.write_bytes(msgspec.json.encode(queries))
-    return msgspec.json.decode(path.read_bytes(), type=list[Query])
+    return msgspec.json.decode(path.read_bytes(), type=list[BenchmarkQuery])
 
 
 def _load_truths(generator, queries, thread_count, directory):

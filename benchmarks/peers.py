@@ -24,7 +24,7 @@ from benchmarks.comparison import CONFIDENCE, average_by_class, compare_methods,
 from draftmark.bench.accuracy import AccuracyResult, answer_from_models
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import ModelState, build_models
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import create_tables, insert_rows, normalize_truth
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
@@ -39,12 +39,14 @@ _MODEL_FILE_NAME = "settled.model"
 
 
 class Workload:
-    def __init__(self, queries: Sequence[Query], warmup_queries: Sequence[Query], truths: Sequence[pa.Table]) -> None:
+    def __init__(
+        self, queries: Sequence[BenchmarkQuery], warmup_queries: Sequence[BenchmarkQuery], truths: Sequence[pa.Table]
+    ) -> None:
         self._queries, self._warmup_queries, self._truths = queries, warmup_queries, truths
         self.results: dict[str, AccuracyResult] = {}
         self.cpu_rows: list[dict[str, object]] = []
 
-    def measure_engine(self, name: str, execute_query: Callable[[Query], pa.Table]) -> None:
+    def measure_engine(self, name: str, execute_query: Callable[[BenchmarkQuery], pa.Table]) -> None:
         """Record the CPU time of all threads of this process, from SQL text to Arrow table."""
         for query in self._warmup_queries:
             execute_query(query)
@@ -64,7 +66,7 @@ def open_duckdb(directory: Path, thread_count: int) -> duckdb.DuckDBPyConnection
     return duckdb.connect(directory / "duckdb" / "peer.duckdb", config=config)
 
 
-def load_truth(database: duckdb.DuckDBPyConnection, directory: Path, query: Query) -> pa.Table:
+def load_truth(database: duckdb.DuckDBPyConnection, directory: Path, query: BenchmarkQuery) -> pa.Table:
     """Return the exact statistics of `query`, which are cached beside DuckDB's file."""
     path = directory / "duckdb" / f"{xxhash.xxh3_128_hexdigest(query.truth_sql.encode())}.parquet"
     if not path.exists():

@@ -21,7 +21,7 @@ from draftmark.bench.ingest import IngestPlan, run_ingest
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.target import Target
 from draftmark.cluster import ClusterFile, start_cluster, stop_cluster
-from draftmark.config import CoordinatorKind
+from draftmark.process.config import CoordinatorKind
 
 FAULTS = ("none", "kill-controller", "pause-controller", "pause-node", "pause-gateway", "pause-coordinator")
 _PAUSE_S = 12.0

@@ -19,7 +19,7 @@ import click
 import numpy as np
 
 from draftmark.bench.datasets import DatasetSpec
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.target import Target, start_workers, wait_for_start
 from draftmark.cli.bench_options import Report, output_report, pass_datasets, pass_target
@@ -37,7 +37,7 @@ class Outcome(NamedTuple):
     is_refined: bool = False
 
 
-def send_scans(target: Target, queries: list[Query], scanner_count: int, duration_s: float) -> int:
+def send_scans(target: Target, queries: list[BenchmarkQuery], scanner_count: int, duration_s: float) -> int:
     """Return the number of answers."""
     deadline, query_indices = wait_for_start() + duration_s, itertools.count()
 
@@ -63,7 +63,7 @@ def compute_certified_share(answer: Answer) -> float:
 
 
 def send_estimates(
-    target: Target, queries: list[Query], mode: Literal["auto", "model"], delays_s: np.ndarray
+    target: Target, queries: list[BenchmarkQuery], mode: Literal["auto", "model"], delays_s: np.ndarray
 ) -> list[Outcome]:
     thread_state, thread_indices = threading.local(), itertools.count()
 
@@ -71,7 +71,7 @@ def send_estimates(
         urls = target.rotate_urls(next(thread_indices)).urls
         thread_state.client = connect(urls, target.token, ca_file=target.ca_file, query_retry_s=0)
 
-    def send_query(query: Query, send_time: float) -> Outcome:
+    def send_query(query: BenchmarkQuery, send_time: float) -> Outcome:
         try:
             answer = thread_state.client.query(query.sql, mode=mode)
         except DraftmarkError:

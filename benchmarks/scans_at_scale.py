@@ -28,7 +28,7 @@ from draftmark.gateway.audit_budget import compute_acceptance_rate
 from draftmark.gateway.auditor import Auditor, ServedAnswer
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.refinement import Refiner
-from draftmark.gateway.scan_costs import TableStatistics
+from draftmark.gateway.scan_costs import ScanStatistics
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import MAX_CONCURRENT_SHARD_COUNT, RowScope, ScanJob
 from draftmark.scan.aggregate import merge_partials, scan_rows
@@ -78,7 +78,7 @@ class SimulatedTable:
         times = pc.min_max(self._sample[schema.time_column].cast(pa.int64())).as_py()
         self.segments = simulate_segments(row_count // SHARD_COUNT, schema, times["min"], times["max"])
         shard = SegmentStatistics(summarize_segments(self.segments), _CHECKPOINT_ROW_COUNT // 2)
-        self._statistics = TableStatistics([shard], row_count, MAX_CONCURRENT_SHARD_COUNT)
+        self._statistics = ScanStatistics([shard], row_count, MAX_CONCURRENT_SHARD_COUNT)
 
     def create_planner(self):
         return ScanPlanner(self, self, self)

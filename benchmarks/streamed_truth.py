@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 
 from draftmark.bench.generator import DAY_US, HOUR_US, START_TIME_US
 from draftmark.bench.truth import convert_to_floats, normalize_truth
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 
 _BATCH_ROW_COUNT = 1 << 18
 _BLOCK_ROW_COUNT = 1 << 13

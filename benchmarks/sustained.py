@@ -35,7 +35,7 @@ from draftmark.bench.faults import Fault, inject_fault
 from draftmark.bench.ingest import IngestPlan, IngestRun
 from draftmark.bench.load import LoadPlan, build_schedule, submit_schedule, summarize_outcomes
 from draftmark.bench.load_client import Outcome, send_queries
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.scoring import score_answer
 from draftmark.bench.suite_job import MAX_STRATUM_SIZE
 from draftmark.bench.summary import summarize_cells
@@ -150,7 +150,7 @@ def summarize_costs(samples: Sequence[Report], outcomes: Sequence[Outcome]) -> R
     return summary
 
 
-def summarize_classes(queries: Sequence[Query], outcomes: Sequence[Outcome]) -> Report:
+def summarize_classes(queries: Sequence[BenchmarkQuery], outcomes: Sequence[Outcome]) -> Report:
     """Each value is the median and the p99 in milliseconds."""
     groups: dict[str, list[Outcome]] = {}
     for outcome in outcomes:
@@ -159,7 +159,7 @@ def summarize_classes(queries: Sequence[Query], outcomes: Sequence[Outcome]) -> 
     return {name: f"{row['p50_ms']:.0f}/{row['p99_ms']:.0f}" for name, row in rows.items()}
 
 
-def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[Outcome]) -> Report:
+def score_outcomes(target: Target, queries: Sequence[BenchmarkQuery], outcomes: Sequence[Outcome]) -> Report:
     """A pair is the mean percentage per query of the cells with 10,000+ and with 100,000+ rows.
 
     A query without a complete answer counts as refused.

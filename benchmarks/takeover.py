@@ -21,9 +21,9 @@ import psutil
 import pyarrow as pa
 import uvloop
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.cluster.certificates import issue_certificate
-from draftmark.column_types import ColumnType
-from draftmark.config import NodeConfig
 from draftmark.controller.election import CANDIDATE_COUNT, run_controller_election
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.publisher import Publisher
@@ -38,8 +38,8 @@ from draftmark.node.joining import create_or_join_cluster
 from draftmark.node.model_service import open_model_service
 from draftmark.node.plan_cache import SETTINGS
 from draftmark.node.report_messages import BUILD_DELTA
+from draftmark.process.config import NodeConfig
 from draftmark.rpc import RpcClient, RpcServer
-from draftmark.schema import Column, TableSchema
 from tests.coordinator.servers import run_coordinator_servers
 
 SHARED_PROCESS_COUNT = 4

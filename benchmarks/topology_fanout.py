@@ -18,7 +18,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from draftmark.config import NodeConfig, ProcessConfig
+from draftmark.concurrency.tasks import gather_bounded
 from draftmark.coordinator import relay
 from draftmark.coordinator.context import ProcessContext, open_context
 from draftmark.coordinator.records import (
@@ -31,7 +31,7 @@ from draftmark.coordinator.records import (
     get_shard_key,
 )
 from draftmark.errors import DraftmarkError
-from draftmark.tasks import gather_bounded
+from draftmark.process.config import NodeConfig, ProcessConfig
 from tests.coordinator.servers import CoordinatorServers, run_coordinator_servers
 
 ZONE_COUNT = 3

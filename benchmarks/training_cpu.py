@@ -26,13 +26,13 @@ from draftmark.sql.aggregation import And
 from draftmark.storage.row_blocks import decode_blocks, encode_blocks
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import RowBlock
+from draftmark.storage.shard_state import TickBlock
 
 
 def store_rows(directory: Path, generator: RowGenerator, rows: pa.Table) -> Segment:
     """The rows pass through a row block, so that each segment has its own dictionaries, as on a node."""
     (columns,) = encode_blocks(rows, np.arange(len(rows), dtype=np.uint32), np.array([0, len(rows)]))
-    rows = decode_blocks(generator.schema, [RowBlock(1, len(rows), columns)], rows.column_names)
+    rows = decode_blocks(generator.schema, [TickBlock(1, len(rows), columns)], rows.column_names)
     return write_segment(directory, generator.schema, lambda name: rows[name].chunk(0), np.ones(len(rows), np.int64))
 
 

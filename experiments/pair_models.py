@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.bench.generator import RowGenerator
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, GroupEstimates, Interval, Measure, TextCondition

@@ -12,7 +12,7 @@ import pyarrow.parquet
 
 from benchmarks.comparison import NORMAL_QUANTILE
 from draftmark.bench.generator import RowGenerator
-from draftmark.bench.query import Aggregate, Query
+from draftmark.bench.query import Aggregate, BenchmarkQuery
 
 _BATCH_ROW_COUNT = 1 << 20
 _PILOT_ROW_COUNT = 2_000_000
@@ -70,7 +70,7 @@ class Sample:
         self._database = duckdb.connect(config={"threads": thread_count})
         self._database.from_arrow(rows).create(generator.schema.name)
 
-    def answer_query(self, query: Query) -> pa.Table:
+    def answer_query(self, query: BenchmarkQuery) -> pa.Table:
         values = []
         for index, aggregate in enumerate(query.aggregates):
             estimate, variance = _format_estimator(aggregate)

@@ -17,13 +17,13 @@ from benchmarks.comparison import CONFIDENCE, compare_methods, score_answers
 from draftmark.bench.accuracy import AggregateSource, execute_query
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import ModelState, build_models
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
+from draftmark.catalog.schema import TableSchema
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
 from draftmark.rpc import Method, RpcClient, RpcServer, format_address
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from experiments.shard_models import answer_on_shard, merge_shard_answers, open_shard_model, train_shard_models
 
@@ -71,7 +71,7 @@ class ScatterSource:
 
 
 async def measure_source(
-    schema: TableSchema, queries: list[Query], source: Any, shards: list[psutil.Process]
+    schema: TableSchema, queries: list[BenchmarkQuery], source: Any, shards: list[psutil.Process]
 ) -> tuple[dict[str, Any], list[pa.Table]]:
     """Time the queries one at a time after an untimed pass, then one more query while a shard is paused."""
     answers = [await execute_query(schema, query.sql, source) for query in queries]

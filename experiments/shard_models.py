@@ -10,12 +10,12 @@ import pyarrow as pa
 from benchmarks.comparison import CONFIDENCE
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.offline_models import DEFAULT_SETTINGS
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.synopsis_format import decode_synopsis, encode_synopsis
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.policy import get_file_precision
 from draftmark.model.fitting.table import fit_table
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure
 from experiments.placement import ShardedRows
 

@@ -8,6 +8,10 @@ import draftmark
 
 ROOT = Path(draftmark.__file__).parent
 LAYERS = [
+    "catalog",
+    "process",
+    "concurrency",
+    "arrays",
     "sql",
     "packing",
     "scan",

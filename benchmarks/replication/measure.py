@@ -17,16 +17,16 @@ import click
 import psutil
 import uvloop
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.cluster import read_cluster_file, restart_node, start_cluster, stop_cluster
 from draftmark.cluster.admin import open_admin_context
 from draftmark.cluster.directory import ClusterDirectory
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
 from draftmark.storage.commands import AppendRows, Piece, encode_entry
-from draftmark.tasks import cancel_tasks
 
 
 class Experiment:

@@ -7,17 +7,17 @@ import duckdb
 import pyarrow as pa
 
 from draftmark.bench.datasets import DatasetSpec
-from draftmark.bench.query import Aggregate, Query
+from draftmark.bench.query import Aggregate, BenchmarkQuery
 from draftmark.bench.truth import merge_truths, normalize_truth
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 
 _BATCH_ROW_COUNT = 1 << 18
 
 
-def build_totals_query(dataset: DatasetSpec) -> Query:
+def build_totals_query(dataset: DatasetSpec) -> BenchmarkQuery:
     schema = dataset.create_generator().schema
     sums = [Aggregate("sum", column.name) for column in schema.columns if column.type is ColumnType.DOUBLE]
-    return Query("totals", schema.name, tuple(sums), group_by=schema.group_columns[1:])
+    return BenchmarkQuery("totals", schema.name, tuple(sums), group_by=schema.group_columns[1:])
 
 
 def compute_totals(dataset: DatasetSpec, row_count: int, host_index: int, host_count: int) -> pa.Table:

@@ -19,7 +19,7 @@ from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.ingest import IngestPlan, produce_batches
 from draftmark.bench.load import LoadPlan, build_schedule
 from draftmark.bench.load_client import ScheduledQuery, send_queries
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_builder import QueryBuilder
 from draftmark.bench.query_mix import draw_queries
 from draftmark.bench.scoring import score_answer
@@ -103,9 +103,9 @@ def _run_probes(target: Target, table_name: str) -> Iterator[Records]:
             future.result()
 
 
-def _build_moving_schedule(plan: LoadPlan, rows_per_s: float) -> tuple[list[Query], list[ScheduledQuery]]:
+def _build_moving_schedule(plan: LoadPlan, rows_per_s: float) -> tuple[list[BenchmarkQuery], list[ScheduledQuery]]:
     """Draw each segment's queries for the rows ingested by its start, so that "recent" ranges follow the ingest."""
-    queries: list[Query] = []
+    queries: list[BenchmarkQuery] = []
     schedule: list[ScheduledQuery] = []
     end_s = plan.warmup_s + plan.duration_s
     for start_s in range(0, math.ceil(end_s), _SEGMENT_S):
@@ -174,7 +174,7 @@ def score_answers(
     """Score answers against `exact` at their watermarks, for `duration_s`. Failures are printed."""
     deadline_s = time.monotonic() + duration_s
 
-    def score_query(index: int, query: Query) -> pa.Table | None:
+    def score_query(index: int, query: BenchmarkQuery) -> pa.Table | None:
         if time.monotonic() > deadline_s:
             return None
         try:

@@ -15,10 +15,10 @@ from draftmark.backup.commit import commit_backup
 from draftmark.backup.file_names import RowSet, get_index_name, list_column_digests
 from draftmark.backup.index import FORMAT_VERSION, BackupIndex, TableBackup
 from draftmark.backup.restore import open_backup
+from draftmark.catalog.ticks import format_watermark
 from draftmark.errors import DraftmarkError
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage.backup_location import BackupLocation
-from draftmark.ticks import format_watermark
 from tests.backup.test_backup_files import flip_each_bit
 
 SCHEMA = parse_statement("CREATE TABLE t (cost NUMERIC(12, 2))").schema

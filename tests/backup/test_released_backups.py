@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from draftmark.backup.batch_records import read_batch_records
 from draftmark.backup.restore import open_backup
+from draftmark.catalog.schema import RESTORING_NAME_PREFIX, TableOrigin
 from draftmark.client import connect
 from draftmark.errors import DraftmarkError
-from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin
 from draftmark.storage.backup_location import BackupLocation
 from tests.backup.snapshot import PASSWORD, PERMANENT_KEY, generate_rows
 from tests.backup.test_backup_and_restore import create_events, run_restore

@@ -7,12 +7,12 @@ from types import SimpleNamespace
 import pytest
 
 from draftmark.backup import cluster_state, export, restore, row_ages
+from draftmark.catalog.schema import TableOrigin, TableSchema
 from draftmark.controller.clock import ClockRecord, TickJump
 from draftmark.coordinator.records import decode_record
 from draftmark.errors import DraftmarkError
 from draftmark.gateway import ddl
 from draftmark.gateway.catalog import Catalog
-from draftmark.schema import TableOrigin, TableSchema
 from draftmark.storage import backup_rows, shard_state
 from draftmark.storage.backup_location import BackupLocation
 from tests.backup.harness import InterruptionError, Operator, run_operator

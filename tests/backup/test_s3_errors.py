@@ -5,8 +5,8 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from draftmark import s3_client
 from draftmark.errors import DraftmarkError
+from draftmark.process import s3_client
 from draftmark.storage.backup_location import BackupLocation
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from benchmarks.model_comparison import Workload, score_estimator, summarize_scores
 from benchmarks.streamed_truth import compute_streamed_truths
-from draftmark.bench.query import Aggregate, Query
+from draftmark.bench.query import Aggregate, BenchmarkQuery
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.aggregate import merge_partials, scan_rows
 
@@ -39,7 +39,7 @@ def test_streamed_truths_equal_those_of_duckdb(workload):
 
 
 def test_streamed_truths_refuse_an_unsupported_condition(workload):
-    query = Query("total", workload.schema.name, (Aggregate("count"),), ("cost_usd > 5 OR weight_kg > 5",))
+    query = BenchmarkQuery("total", workload.schema.name, (Aggregate("count"),), ("cost_usd > 5 OR weight_kg > 5",))
 
     with pytest.raises(ValueError, match="unsupported condition"):
         compute_streamed_truths(workload.generator, [query], thread_count=1)

@@ -11,7 +11,7 @@ from draftmark.bench.accuracy import score_models
 from draftmark.bench.datasets import create_generator
 from draftmark.bench.offline_models import ModelState, StateName, build_models
 from draftmark.bench.own_queries import read_own_statements
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.verify import count_inexact_cells
 from experiments.placement import ShardedRows
@@ -38,7 +38,7 @@ def test_standard_mix_filters_and_groups_on_every_category():
 def test_truths_of_prefixes_count_only_their_rows(monkeypatch):
     generator, row_counts = create_generator("payments", 2, 3000), [2500, 400, 1000, 3000]
     monkeypatch.setattr(truth, "_CHUNK_RAW_BYTES", 1000 * generator.schema.raw_row_bytes)
-    truths = truth.compute_truths(generator, [Query("total", "payments", ())] * 4, 2, row_counts)
+    truths = truth.compute_truths(generator, [BenchmarkQuery("total", "payments", ())] * 4, 2, row_counts)
     assert [item["row_count"][0].as_py() for item in truths] == row_counts
 
 

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.bench.query import Aggregate, Query
+from draftmark.bench.query import Aggregate, BenchmarkQuery
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.scoring import score_answer
 from draftmark.bench.summary import summarize_cells
@@ -28,7 +28,7 @@ TRUTH = pa.table(
 
 
 def build_query(aggregate, limit=None):
-    return Query("lane", "t", (aggregate,), group_by=("lane",), limit=limit)
+    return BenchmarkQuery("lane", "t", (aggregate,), group_by=("lane",), limit=limit)
 
 
 def build_answer(intervals, marked=""):

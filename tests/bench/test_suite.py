@@ -16,7 +16,7 @@ from draftmark.bench.generator import DataProfile
 from draftmark.bench.offline_models import OfflineModels
 from draftmark.bench.repeating_generator import StoredRowsGenerator
 from draftmark.bench.suite_cluster import count_visible_rows
-from draftmark.bench.suite_report import Run, build_report, summarize_runs
+from draftmark.bench.suite_report import SuiteRun, build_report, summarize_runs
 from draftmark.bench.truth import compute_truths
 from draftmark.bench.written_query import parse_query
 from draftmark.cli.main import main
@@ -120,7 +120,7 @@ def test_pooled_coverage_hides_no_failure(tmp_path, query_count, faulty_count, f
         for confidence in CONFIDENCES:
             result.add_answer(own_query, confidence, answer, truth)
     result.write_cells(path)
-    report = build_report([summarize_runs([Run(DatasetSpec("events", 1, 1), "settled", path, 1, 1, 1, [])])], [])
+    report = build_report([summarize_runs([SuiteRun(DatasetSpec("events", 1, 1), "settled", path, 1, 1, 1, [])])], [])
     assert report["is_verified"] == (not expected_figures)
     assert {row["figure"] for row in report["failed requirements"]} == expected_figures
     assert (report["coverage_test_count"] > 0) == (query_count >= 20)

@@ -3,12 +3,12 @@
 import pyarrow as pa
 import pytest
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.client.batching import MAX_PART_BYTES, cut_parts
 from draftmark.client.layouts import get_current_layout, list_retry_layouts
-from draftmark.column_types import ColumnType
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.schema import Column, TableSchema
 
 
 def cut_values(values, column_count):

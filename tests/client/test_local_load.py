@@ -16,7 +16,7 @@ from draftmark.cli.main import main
 from draftmark.client import connect
 from draftmark.cluster import start_cluster, stop_cluster
 from draftmark.cluster.processes import allocate_ports
-from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView, ViewManifest
 from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
@@ -121,6 +121,6 @@ def test_local_load_waits_until_a_slow_tick_is_published():
 def test_local_load_waits_for_a_training_backlog(kind, size_bytes, age_s, is_busy, expected):
     ticks, file = (0, 10**6, age_s * 10**6), SimpleNamespace(size_bytes=size_bytes)
     table = TableView(tuple(ModelRecord(RowRange(Cut(a), Cut(b), 1), kind, file) for a, b in pairwise(ticks)))
-    view = ServedView(ticks[-1], "complete", LoadedManifest("", Manifest(tables={"t": table})))
+    view = ServedView(ticks[-1], "complete", LoadedManifest("", ViewManifest(tables={"t": table})))
     service = SimpleNamespace(_view_cache=SimpleNamespace(latest_view=view, has_busy_gateway=is_busy))
     assert GatewayService._has_training_backlog(service, SimpleNamespace(table_id="t")) is expected

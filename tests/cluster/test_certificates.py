@@ -7,8 +7,8 @@ import pytest
 from draftmark.cluster import certificates
 from draftmark.cluster.certificates import issue_certificate, select_certified_name
 from draftmark.errors import DraftmarkError
+from draftmark.process.tls import reload_certificates
 from draftmark.rpc import Method, RpcClient, RpcServer
-from draftmark.tls import reload_certificates
 
 ECHO = Method("echo", str, str)
 

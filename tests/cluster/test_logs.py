@@ -1,7 +1,7 @@
 import logging
 from logging.handlers import BufferingHandler
 
-from draftmark.logs import MAX_QUEUED_LINE_COUNT, BackgroundHandler
+from draftmark.process.logs import MAX_QUEUED_LINE_COUNT, BackgroundHandler
 
 
 def test_blocked_log_does_not_block_the_caller_and_counts_dropped_lines():

@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.cluster.rebuild import SKIPPED_EPOCH_COUNT, correct_copy, plan_rebuild
-from draftmark.coordinator.base import INCARNATION_KEY, Entry
+from draftmark.coordinator.base import INCARNATION_KEY, VersionedValue
 from draftmark.coordinator.inventory import NodeInventory, ShardRecords
 from draftmark.coordinator.records import (
     CONTROLLER_KEY,
@@ -25,8 +25,8 @@ def build_copy(target=VOTERS):
     records = {get_node_key(node_id): NodeRecord(node_id, node_id[0], "") for node_id in NODE_IDS}
     records |= {get_shard_key(0): ShardRecord(0, target), get_epoch_key(0): EpochRecord(0, 1, "a0", VOTERS)}
     records |= {TICK_KEY: 5, CONTROLLER_KEY: "a0", "future_feature/key": 1}
-    entries = {key: Entry(encode_record(record), 10) for key, record in records.items()}
-    return entries | {INCARNATION_KEY: Entry(b"cluster/1", 2)}
+    entries = {key: VersionedValue(encode_record(record), 10) for key, record in records.items()}
+    return entries | {INCARNATION_KEY: VersionedValue(b"cluster/1", 2)}
 
 
 def build_inventories(missing_ids=(), **shard_records):
@@ -38,7 +38,7 @@ def build_inventories(missing_ids=(), **shard_records):
 
 
 def build_shard_records(incarnation, revision, record):
-    return ShardRecords(incarnation, {get_epoch_key(0): Entry(encode_record(record), revision)})
+    return ShardRecords(incarnation, {get_epoch_key(0): VersionedValue(encode_record(record), revision)})
 
 
 def test_unknown_keys_are_restored_and_the_term_is_not():
@@ -83,10 +83,10 @@ def test_damaged_records_without_a_checksum_are_outvoted():
         b0=build_shard_records(b"cluster/1", 10, record),
     )
     assert not decode_record(plan_rebuild(build_copy(), inventories).values[get_epoch_key(0)], EpochRecord).generation
-    damaged = build_copy() | {"future_feature/key": Entry(b"3", 10)}
+    damaged = build_copy() | {"future_feature/key": VersionedValue(b"3", 10)}
     assert correct_copy([damaged, build_copy(), build_copy()]) == build_copy()
 
 
 def test_missing_drained_nodes_are_no_risk():
-    drained = {get_node_key(key): Entry(encode_record(NodeRecord(key, key, "", True)), 10) for key in "def"}
+    drained = {get_node_key(key): VersionedValue(encode_record(NodeRecord(key, key, "", True)), 10) for key in "def"}
     assert plan_rebuild(build_copy() | drained, build_inventories(["a1"]))[1:] == (["a1"], "")

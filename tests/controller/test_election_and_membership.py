@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from draftmark.cluster import admin
-from draftmark.config import CoordinatorConfig, NodeConfig
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller import election, handover, membership
 from draftmark.controller.election import CANDIDATE_COUNT, run_controller_election, select_candidates
 from draftmark.controller.liveness import LivenessMonitor
@@ -19,9 +19,9 @@ from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings, EpochRecord, NodeRecord, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import silence_monitor
+from draftmark.process.config import CoordinatorConfig, NodeConfig
 from draftmark.rpc import Empty
 from draftmark.storage.model_transfer import SuspectNodes
-from draftmark.tasks import gather_or_cancel
 from tests.waiting import wait_until
 
 

@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.controller.learning import (
     MAX_MEASURE_COUNT,
     MAX_UNUSED_US,
@@ -14,7 +15,6 @@ from draftmark.controller.learning import (
 from draftmark.controller.model_messages import ControlDemand
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.model.fitting.learned_controls import LearnedMeasure
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import RangeCondition
 
 SCHEMA = TableSchema("t", (Column("x", ColumnType.BIGINT),), "id")

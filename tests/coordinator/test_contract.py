@@ -6,7 +6,7 @@ from contextlib import aclosing, nullcontext
 import pytest
 
 from draftmark.coordinator import records
-from draftmark.coordinator.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_COUNT, Entry
+from draftmark.coordinator.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_COUNT, VersionedValue
 from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.topology import Topology
@@ -48,11 +48,11 @@ async def test_key_listing_and_member_health(coordinator):
 async def test_compare_and_swap(coordinator):
     assert await coordinator.read_entry("cas") is None
     first = await coordinator.commit_transaction({"cas": 0}, {"cas": b"\x00\xff"})
-    assert await coordinator.read_entry("cas") == Entry(b"\x00\xff", first)
+    assert await coordinator.read_entry("cas") == VersionedValue(b"\x00\xff", first)
     assert await coordinator.commit_transaction({"cas": 0}, {"cas": b"lost"}) is None
     second = await coordinator.commit_transaction({"cas": first}, {"cas": b""})
     assert second > first
-    assert await coordinator.read_entry("cas") == Entry(b"", second)
+    assert await coordinator.read_entry("cas") == VersionedValue(b"", second)
     assert await coordinator.commit_transaction({"cas": first}, {"cas": None}) is None
     assert await coordinator.commit_transaction({"cas": second}, {"cas": None}) > second
     assert await coordinator.read_entry("cas") is None
@@ -63,7 +63,7 @@ async def test_compare_and_swap(coordinator):
 async def test_transaction_is_atomic(coordinator):
     revision = await coordinator.commit_transaction({}, {"atomic/a": b"1", "atomic/é": b"2", "atomic0": b"outside"})
     assert await coordinator.commit_transaction({"atomic/a": revision, "atomic/é": 0}, {"atomic/a": None}) is None
-    expected = {"atomic/a": Entry(b"1", revision), "atomic/é": Entry(b"2", revision)}
+    expected = {"atomic/a": VersionedValue(b"1", revision), "atomic/é": VersionedValue(b"2", revision)}
     assert await coordinator.read_prefix("atomic/") == expected
 
 
@@ -111,7 +111,7 @@ async def test_majority_read_waits_for_a_revision(coordinator):
     assert set(await coordinator.read_majority("floor")) == {None}
     for index in range(10):
         revision = await coordinator.commit_transaction({}, {"floor": b"%d" % index})
-        assert set(await coordinator.read_majority("floor", revision)) == {Entry(b"%d" % index, revision)}
+        assert set(await coordinator.read_majority("floor", revision)) == {VersionedValue(b"%d" % index, revision)}
     with pytest.raises(DraftmarkError) as caught:
         await coordinator.read_majority("floor", revision + 1)
     assert caught.value.code == ErrorCode.UNAVAILABLE

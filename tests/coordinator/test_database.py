@@ -3,11 +3,11 @@ from contextlib import closing
 
 import pytest
 
-from draftmark.coordinator.base import Entry
+from draftmark.coordinator.base import VersionedValue
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.errors import DraftmarkError, ErrorCode
 
-ENTRIES = {"first": Entry(b"first value", 70), "second": Entry(b"second value", 71)}
+ENTRIES = {"first": VersionedValue(b"first value", 70), "second": VersionedValue(b"second value", 71)}
 
 
 def write_changes(path, changes, revision=71):
@@ -21,7 +21,7 @@ def read_snapshot(path):
 
 
 def test_flipped_bit_is_refused_or_changes_nothing(tmp_path):
-    write_changes(path := tmp_path / "entries", ENTRIES | {"deleted": Entry(b"", 3)})
+    write_changes(path := tmp_path / "entries", ENTRIES | {"deleted": VersionedValue(b"", 3)})
     write_changes(path, {"deleted": None})
     content, refusal_count = path.read_bytes(), 0
     for offset in (index for index, value in enumerate(content) if value):
@@ -40,8 +40,8 @@ def test_version_1_opens_whole_and_gets_a_checksum(tmp_path):
     write_changes(path := tmp_path / "entries", ENTRIES)
     with closing(sqlite3.connect(path)) as connection:
         connection.executescript("ALTER TABLE state DROP COLUMN checksum; PRAGMA user_version = 1")
-    write_changes(path, {"third": Entry(b"", 72)}, 72)
-    assert read_snapshot(path) == ENTRIES | {"third": Entry(b"", 72)}
+    write_changes(path, {"third": VersionedValue(b"", 72)}, 72)
+    assert read_snapshot(path) == ENTRIES | {"third": VersionedValue(b"", 72)}
     path.write_bytes(path.read_bytes().replace(b"first value", b"first valud"))
     with pytest.raises(DraftmarkError, match="checksum mismatch"):
         read_snapshot(path)

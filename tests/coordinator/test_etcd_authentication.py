@@ -8,7 +8,7 @@ import pytest
 
 from draftmark.cluster.admin import open_admin_context
 from draftmark.errors import DraftmarkError
-from draftmark.tls import create_client_context
+from draftmark.process.tls import create_client_context
 from tests.coordinator.servers import run_coordinator_servers
 from tests.coordinator.test_fence import replace_data
 

@@ -8,14 +8,14 @@ from functools import partial
 import msgspec
 import pytest
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.coordinator import etcd as etcd_client
 from draftmark.coordinator import records
-from draftmark.coordinator.base import INCARNATION_KEY, MAX_TRANSACTION_KEY_COUNT, Fence
+from draftmark.coordinator.base import INCARNATION_KEY, MAX_TRANSACTION_KEY_COUNT, CoordinatorFence
 from draftmark.coordinator.relay import serve_relay, watch_relay
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import format_address
-from draftmark.tasks import cancel_tasks
 from tests.waiting import wait_until
 
 
@@ -79,7 +79,7 @@ def test_watch_repairs_a_lost_event_by_itself(etcd, monkeypatch, uses_relay):
 async def create_fence(etcd):
     async with etcd.connect() as coordinator:
         await coordinator.commit_transaction({}, {INCARNATION_KEY: b"cluster", "key": b"old"})
-    return Fence(b"cluster")
+    return CoordinatorFence(b"cluster")
 
 
 @pytest.mark.parametrize(("stale_member_count", "stale_read_count"), [(3, 1), (1, 1000)])

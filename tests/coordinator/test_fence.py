@@ -7,7 +7,7 @@ import pytest
 
 from draftmark.cluster.admin import open_admin_context
 from draftmark.cluster.processes import stop_processes
-from draftmark.coordinator.base import INCARNATION_KEY, Fence
+from draftmark.coordinator.base import INCARNATION_KEY, CoordinatorFence
 from draftmark.errors import DraftmarkError
 from tests.coordinator.servers import run_coordinator_servers
 
@@ -27,7 +27,7 @@ def test_fenced_client_neither_reads_nor_writes_another_incarnation(tmp_path, ki
 
     async def run():
         await write_incarnation(b"old")
-        async with servers.connect(fence := Fence(b"old")) as fenced:
+        async with servers.connect(fence := CoordinatorFence(b"old")) as fenced:
             assert (await fenced.read_entry("key")).value == b"old"
             await asyncio.to_thread(replace_data, servers)
             await write_incarnation(b"new")

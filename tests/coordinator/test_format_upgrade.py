@@ -9,7 +9,6 @@ import pytest
 from draftmark.cluster import local
 from draftmark.cluster.admin import apply_setting_changes
 from draftmark.cluster.directory import ClusterDirectory
-from draftmark.config import NodeConfig
 from draftmark.controller.view import VIEW_KEY, ViewRecord, encode_view
 from draftmark.coordinator import records, versions
 from draftmark.coordinator.base import INCARNATION_KEY
@@ -19,9 +18,10 @@ from draftmark.coordinator.records import CONTROLLER_KEY, SETTINGS_KEY, ClusterS
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.catalog import USERS_PREFIX, VERSION_KEY, Catalog
 from draftmark.gateway.users import UserRecord
-from draftmark.node.data_directory import DataDirectory, Identity
+from draftmark.node.data_directory import DataDirectory, NodeIdentity
 from draftmark.node.joining import join_cluster
 from draftmark.node.server import run_node
+from draftmark.process.config import NodeConfig
 from draftmark.protocols.server import join_own_cluster
 from draftmark.rpc import RpcServer, frames
 from draftmark.storage.model_files import FileReference
@@ -48,7 +48,7 @@ async def join_as_gateway(path, coordinator):
 
 
 async def create_old_cluster(path, port):
-    (path / "identity.json").write_bytes(records.encode_record(Identity(1, "cluster", "node-0")))
+    (path / "identity.json").write_bytes(records.encode_record(NodeIdentity(1, "cluster", "node-0")))
     coordinator, node = MemoryCoordinator(), records.NodeRecord("node-1", "host", f"127.0.0.1:{port}")
     values = {INCARNATION_KEY: b"cluster/0/2", records.get_node_key("node-1"): records.encode_record(node)}
     await coordinator.commit_transaction({}, values | {records.HEARTBEAT_KEY: b"node-1"})
@@ -133,7 +133,7 @@ def test_local_command_changes_nothing_while_a_process_of_an_earlier_version_run
     cluster = ClusterDirectory(tmp_path)
     cluster.write_layout(local.create_layout(cluster, 1, 1, "embedded"))
     (path := cluster.get_data_directory("node-0")).mkdir()
-    (path / "identity.json").write_bytes(records.encode_record(Identity(1, "cluster", "node-0")))
+    (path / "identity.json").write_bytes(records.encode_record(NodeIdentity(1, "cluster", "node-0")))
     cluster.get_pid_file("gateway-0").parent.mkdir(exist_ok=True)
     with open(cluster.lock_pid_file("gateway-0")):
         for command in (local.start_cluster, lambda directory: local.restart_node(directory, "node-0")):
@@ -151,7 +151,7 @@ def test_process_ends_once_the_cluster_has_a_later_version_and_refuses_its_direc
                 await asyncio.wait_for(context.topology.watch_refusal(), 30)
         with pytest.raises(DraftmarkError, match="format version 4"):
             await join_as_gateway(tmp_path, coordinator)
-        (tmp_path / "identity.json").write_bytes(records.encode_record(Identity(3, "cluster", "node-0")))
+        (tmp_path / "identity.json").write_bytes(records.encode_record(NodeIdentity(3, "cluster", "node-0")))
         with pytest.raises(DraftmarkError, match="format_version=3"):
             await run_node(build_config(tmp_path), MemoryCoordinator())
 

@@ -1,10 +1,10 @@
 import asyncio
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.users import UserRecord, create_credentials
-from draftmark.schema import TableSchema
 from draftmark.sql.parsing.statements import ChangeGrants, DropUser
 
 

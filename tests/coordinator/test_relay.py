@@ -5,12 +5,12 @@ import socket
 from contextlib import asynccontextmanager
 from functools import partial
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.coordinator import records
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.relay import serve_relay, watch_relay
 from draftmark.coordinator.topology import Topology
 from draftmark.rpc import format_address
-from draftmark.tasks import cancel_tasks
 from tests.waiting import wait_until
 
 SECRET = "the-secret-of-this-test"

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from draftmark.config import CoordinatorConfig, NodeConfig
 from draftmark.coordinator import records, relay
 from draftmark.coordinator.context import open_context, write_node_record
 from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.process.config import CoordinatorConfig, NodeConfig
 from tests.waiting import wait_until
 
 HOST_COUNT = 9

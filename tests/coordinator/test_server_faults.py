@@ -8,8 +8,8 @@ import httpx
 import pytest
 
 from draftmark.cluster.processes import allocate_ports
-from draftmark.config import CoordinatorConfig
-from draftmark.coordinator.base import Entry
+from draftmark.concurrency.tasks import cancel_tasks
+from draftmark.coordinator.base import VersionedValue
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.embedded_server import EmbeddedServer
@@ -18,8 +18,8 @@ from draftmark.coordinator.records import encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.users import UserRecord, create_credentials
-from draftmark.tasks import cancel_tasks
-from draftmark.tls import create_client_context
+from draftmark.process.config import CoordinatorConfig
+from draftmark.process.tls import create_client_context
 from tests.coordinator.servers import run_coordinator_servers
 from tests.waiting import wait_until
 
@@ -57,7 +57,7 @@ def test_writes_and_watches_survive_killing_every_member(kind, tmp_path):
             await asyncio.to_thread(servers.start_stopped)
             new_revision = await write_with_retries(coordinator, "kill/new", b"3")
             assert new_revision > revision
-            expected = {"kill/kept": Entry(b"2", revision), "kill/new": Entry(b"3", new_revision)}
+            expected = {"kill/kept": VersionedValue(b"2", revision), "kill/new": VersionedValue(b"3", new_revision)}
             assert await wait_for_key(snapshots, "kill/new") == expected
 
     with run_coordinator_servers(tmp_path, kind) as servers:
@@ -88,7 +88,9 @@ def test_embedded_server_serves_reads_on_a_full_disk_and_resumes_by_itself(tmp_p
             await wait_until(lambda: serving.done() or "disk is full" in caplog.text)
             with pytest.raises(DraftmarkError, match="the coordinator's disk is full") as caught:
                 await coordinator.commit_transaction({}, {"refused": b"2"})
-            assert caught.value.retryable and await coordinator.read_prefix("") == {"before": Entry(b"1", revision)}
+            assert caught.value.retryable and await coordinator.read_prefix("") == {
+                "before": VersionedValue(b"1", revision)
+            }
             max_page_count = 1000
             await write_with_retries(coordinator, "after", b"3")
             snapshot = await coordinator.read_prefix("")
@@ -112,7 +114,7 @@ def test_every_call_succeeds_while_each_member_in_turn_is_paused(etcd):
                 try:
                     for _ in range(50):
                         copies = await coordinator.read_majority("pause/floor", revision)
-                        assert copies == [Entry(name.encode(), revision)] * 2
+                        assert copies == [VersionedValue(name.encode(), revision)] * 2
                     await write_with_retries(coordinator, f"pause/{name}", b"")
                     assert await coordinator.read_entry(f"pause/{name}")
                     await wait_for_key(snapshots, f"pause/{name}")

@@ -10,7 +10,7 @@ import httpx
 import pytest
 
 from draftmark.cluster.credentials import get_tls_config
-from draftmark.tls import create_client_context
+from draftmark.process.tls import create_client_context
 from tests.faults.local_cluster import LocalCluster
 from tests.gateway.session import Session, assert_error
 from tests.waiting import wait_until

@@ -14,13 +14,13 @@ from contextlib import contextmanager, suppress
 import httpx
 import pytest
 
+from draftmark.catalog.ticks import format_watermark
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.credentials import get_tls_config
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.coordinator.context import connect_coordinator
 from draftmark.coordinator.records import TICK_KEY, encode_record
-from draftmark.ticks import format_watermark
-from draftmark.tls import create_client_context
+from draftmark.process.tls import create_client_context
 from tests.faults.local_cluster import LocalCluster, RecoveryError
 from tests.faults.tls_cluster import NODES_PER_HOST, open_tls_cluster
 from tests.gateway.session import Session

@@ -8,8 +8,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from draftmark import formats
 from draftmark.node.data_directory import DataDirectory
+from draftmark.process import formats
 from draftmark.storage.wal_segment import recover_segments
 from tests.faults.dataset import Dataset
 from tests.faults.history import HistoryWriter, read_history
@@ -22,7 +22,7 @@ NEXT_VERSION = formats.FORMAT_VERSION + 1
 NEXT_FORMATS = formats.Formats(*(version + 1 for version in formats.LATEST_FORMATS))
 LOAD_FORMATS = """
 import importlib.util, sys
-spec = importlib.util.spec_from_file_location("draftmark.formats", {path!r})
+spec = importlib.util.spec_from_file_location("draftmark.process.formats", {path!r})
 sys.modules[spec.name] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(sys.modules[spec.name])
 """

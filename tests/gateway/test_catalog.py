@@ -4,14 +4,14 @@ from contextlib import nullcontext
 
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.users import UserRecord, create_credentials
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser, RenameTable
 
 CREATE_TABLE = CreateTable(TableSchema("t", (Column("x", ColumnType.BIGINT),)))

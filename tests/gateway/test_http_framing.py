@@ -13,9 +13,9 @@ from prometheus_client import CollectorRegistry
 from draftmark.bench.load_connections import GatewayConnections
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.gateway.api import QueryResult, StreamedResult, User
+from draftmark.process.tls import create_server_context
 from draftmark.protocols.http import connection
 from draftmark.protocols.http.server import HttpServer
-from draftmark.tls import create_server_context
 
 BODY = b'{"sql": "SELECT 1"}'
 ROWS = pa.table({"n": [1]})

@@ -10,9 +10,9 @@ import pytest
 import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
+from draftmark.process.tls import create_server_context
 from draftmark.protocols.http import handlers, server
 from draftmark.protocols.http.server import HttpServer
-from draftmark.tls import create_server_context
 from tests.gateway.session import assert_error
 
 

@@ -10,11 +10,11 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 
 from draftmark.cli.serve import gateway
 from draftmark.cluster.certificates import issue_certificate
-from draftmark.config import LdapConfig, OidcConfig
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import ldap_directory, oidc_issuer
 from draftmark.gateway.ldap_directory import LdapDirectory
 from draftmark.gateway.oidc_issuer import OidcIssuer
+from draftmark.process.config import LdapConfig, OidcConfig
 from tests.gateway.identity_providers import (
     AUDIENCE,
     BASE_DN,

@@ -7,8 +7,8 @@ import pytest
 import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
+from draftmark.process.tls import create_server_context
 from draftmark.protocols.http.listener import Listener
-from draftmark.tls import create_server_context
 
 CONNECTION_COUNT = 40
 

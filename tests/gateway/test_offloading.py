@@ -11,13 +11,13 @@ import pyarrow as pa
 import pytest
 from prometheus_client import CollectorRegistry
 
-from draftmark.config import GatewayConfig
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import offloading, process_load
 from draftmark.gateway.api import QueryRequest, QueryResult, User
 from draftmark.gateway.offloading import QueryOffloader
 from draftmark.gateway.process_load import ESTIMATION_LOAD, LoadTable, ProcessLoad
-from draftmark.tasks import cancel_tasks
+from draftmark.process.config import GatewayConfig
 from tests.views.harness import COMMON_CONFIG
 
 USER = User("ada", "reader", (("draftmark.mode", "model"),), b"id", b"salt")

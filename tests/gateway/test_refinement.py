@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import refinement, scan_costs, scan_planner
 from draftmark.gateway.admission import QueryAdmission
@@ -15,7 +16,6 @@ from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.query_budget import check_budget
 from tests.gateway.session import assert_error
 
 ADMIN = User("draftmark", "admin")
@@ -82,7 +82,7 @@ def costly_rows(monkeypatch):
     """With these costs, a scan of the whole table does not fit in 200 s, but scans of the small lanes do."""
     monkeypatch.setattr(scan_costs, "_VALUE_COST_S", 2e-4)
     monkeypatch.setattr(scan_costs, "ROW_GROUP_ROW_COUNT", 0)
-    monkeypatch.setattr(StatisticsCache, "get_statistics", lambda *arguments: scan_costs.TableStatistics([], 0, 3))
+    monkeypatch.setattr(StatisticsCache, "get_statistics", lambda *arguments: scan_costs.ScanStatistics([], 0, 3))
     monkeypatch.setattr(scan_planner.ScanPlanner, "record_cost", lambda *arguments: None)
 
 

@@ -6,12 +6,12 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.records import decode_record
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import User
 from draftmark.gateway.roles import MAX_MEMBERSHIP_COUNT, RoleGraph, create_role_record, plan_membership_writes
 from draftmark.gateway.users import UserRecord, create_credentials, require_owner
-from draftmark.schema import TableSchema
 from draftmark.sql.parsing.parser import parse_statement
 from tests.gateway.session import Session, assert_error
 from tests.gateway.test_user_sessions import connect_user

@@ -15,15 +15,15 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.cluster import start_cluster, stop_cluster
-from draftmark.column_types import ColumnType
-from draftmark.controller.view import AppliedDeletions, Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import AppliedDeletions, Cut, ModelKind, ModelRecord, RowRange, TableView, ViewManifest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.model_cache import ModelCache
 from draftmark.gateway.runs import building, planning, run_files, workers
 from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.model.coding.synopsis_format import LOSSLESS, encode_synopsis
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.storage.model_transfer import FileDownload
@@ -94,7 +94,7 @@ async def host(tmp_path, monkeypatch):
 
 
 async def load_view(cache, *records, **options):
-    loaded = LoadedManifest("", Manifest({"id": TableView(records, **options)}))
+    loaded = LoadedManifest("", ViewManifest({"id": TableView(records, **options)}))
     cache.start_table_loads(loaded)
     await wait_until(lambda: not cache._loads, TIMEOUT_S)
     return ServedView(records[-1].rows.end.tick, "complete", loaded)

@@ -26,7 +26,7 @@ def run_with_row_cost(open_gateway, monkeypatch, value_cost_s, requests):
     monkeypatch.setattr(scan_costs, "_VALUE_COST_S", value_cost_s)
     monkeypatch.setattr(scan_costs, "ROW_GROUP_ROW_COUNT", 0)
     monkeypatch.setattr(refinement, "_MAX_PREDICTED_PER_ELAPSED", 0)  # The host's speed must not allow a scan.
-    monkeypatch.setattr(StatisticsCache, "get_statistics", lambda *arguments: scan_costs.TableStatistics([], 0, 3))
+    monkeypatch.setattr(StatisticsCache, "get_statistics", lambda *arguments: scan_costs.ScanStatistics([], 0, 3))
     monkeypatch.setattr(scan_planner.ScanPlanner, "record_cost", lambda *arguments: None)
 
     async def run():

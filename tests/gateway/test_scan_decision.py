@@ -7,13 +7,13 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.query_budget import MIN_MODEL_TIMEOUT_S
 from draftmark.gateway import refinement
 from draftmark.gateway.queries import DEFAULT_TIMEOUT_S
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan
 from draftmark.gateway.scanner import ScanJob
-from draftmark.query_budget import MIN_MODEL_TIMEOUT_S
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure
 from draftmark.sql.execution.precision import ErrorTarget
 

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from draftmark.catalog.ticks import parse_watermark
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import scan_collectors, scanner
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.scan_costs import ScanExtent
 from draftmark.node.scan_service import SCAN_SHARD
 from draftmark.replication.client import ShardClient
-from draftmark.ticks import parse_watermark
 
 
 @pytest.mark.anyio

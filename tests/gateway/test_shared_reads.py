@@ -6,7 +6,9 @@ import time
 
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.view import VIEW_KEY, ViewRecord, encode_view
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -14,10 +16,8 @@ from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.floor_reader import FloorReader
 from draftmark.gateway.shared_read import NO_RESULT, ReadResult, SharedRead
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing.statements import CreateTable, DropTable
 from draftmark.storage.model_files import FileReference
-from draftmark.tasks import cancel_tasks
 
 
 class DelayedCoordinator(MemoryCoordinator):

@@ -8,11 +8,11 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from draftmark.catalog.replaced_rows import derive_replaced_schema, omit_replaced_rows
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.node.replacements import ReplacementResolver
-from draftmark.replaced_rows import derive_replaced_schema, omit_replaced_rows
 from draftmark.sql.aggregation import RangeCondition
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage import column_filters

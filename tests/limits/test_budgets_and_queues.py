@@ -10,19 +10,26 @@ from contextlib import nullcontext
 import pyarrow as pa
 import pytest
 
+from draftmark.arrays.table_sizes import slice_table
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import FairExecutor, FairQueue
+from draftmark.concurrency.query_budget import (
+    MAX_QUERY_BYTES,
+    ByteScope,
+    ModelForecast,
+    QueryBudget,
+    charge_bytes,
+    check_budget,
+)
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor, FairQueue
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.effort import FULL_EFFORT
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.process_load import LoadTable, ProcessLoad
 from draftmark.gateway.shared_read import SharedRead
 from draftmark.protocols.result_limit import MIN_STALL_S, ResultHolder, ResultLimit
-from draftmark.query_budget import MAX_QUERY_BYTES, ByteScope, ModelForecast, QueryBudget, charge_bytes, check_budget
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, Measure
-from draftmark.table_sizes import slice_table
-from draftmark.tasks import cancel_tasks
 from tests.waiting import wait_until
 
 pytestmark = pytest.mark.anyio

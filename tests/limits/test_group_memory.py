@@ -2,8 +2,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.query_budget import QueryBudget
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluation.evaluator import check_concatenation_bytes
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from draftmark import request_priority
-from draftmark.query_budget import QueryBudget, check_budget
-from draftmark.request_priority import MAX_PRIORITY_S, PriorityRequest, ThreadPacer
+from draftmark.concurrency import request_priority
+from draftmark.concurrency.query_budget import QueryBudget, check_budget
+from draftmark.concurrency.request_priority import MAX_PRIORITY_S, PriorityRequest, ThreadPacer
 
 
 class SimulatedClock:

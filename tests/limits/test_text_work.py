@@ -4,8 +4,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError
-from draftmark.query_budget import QueryBudget
 from draftmark.sql.evaluation.frames import build_exact_interval, take_interval
 from draftmark.sql.evaluation.letter_case import match_pattern
 

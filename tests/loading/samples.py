@@ -3,8 +3,8 @@ from datetime import datetime
 import pyarrow as pa
 import pyarrow.parquet
 
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 
 SCHEMA = TableSchema(
     "shipments",

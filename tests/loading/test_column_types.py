@@ -8,10 +8,10 @@ from uuid import UUID
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding import decode_rows
-from draftmark.schema import Column, TableSchema
 from tests.loading.samples import ARROW, NDJSON, PARQUET, encode_arrow, encode_parquet
 
 BOOLEAN, DATE, INTEGER, REAL, SMALLINT, TEXT, TIMESTAMP = (

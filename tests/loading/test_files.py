@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding import columnar, decode_rows
 from draftmark.ingest.decoding.files import InputFile

@@ -7,7 +7,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding import delimited
 from draftmark.ingest.decoding.files import InputFile

@@ -3,13 +3,13 @@
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.planning import create_counting_plan, create_plan
 from draftmark.model.fitting.resolutions import Budget
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.time_buckets import HOUR
-from draftmark.schema import Column, TableSchema
 
 START_US = 1_799_020_800_000_000
 YEAR_9999_US = 253_402_000_000_000_000

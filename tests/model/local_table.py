@@ -12,9 +12,9 @@ import pyarrow as pa
 
 from draftmark.bench.accuracy import AggregateSource
 from draftmark.bench.offline_models import DEFAULT_SETTINGS
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.schema import TableSchema
 from draftmark.sql.execution.executor import execute_select
 from draftmark.sql.execution.model_aggregations import estimate_aggregation
 from draftmark.sql.parsing.parser import parse_statement

@@ -3,9 +3,9 @@
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.schema import Column, TableSchema
 
 HOUR_US = 3_600_000_000
 START_US = 499_700 * HOUR_US

@@ -3,7 +3,7 @@
 import xxhash
 from msgspec.structs import replace
 
-from draftmark.bench.offline_models import DEFAULT_SETTINGS, Segment, fit_segments
+from draftmark.bench.offline_models import DEFAULT_SETTINGS, ModelRows, fit_segments
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting import planning
 from draftmark.model.fitting.folding import fit_synopsis
@@ -36,7 +36,7 @@ def choose_settings(schema, row_count, budget_bytes):
 
 def fit_parts(schema, parts, host_count, seed=0, settings=DEFAULT_SETTINGS):
     """`parts` are (segment kind, rows)."""
-    segments = [Segment(kind, [lambda rows=rows: [rows]], len(rows)) for kind, rows in parts]
+    segments = [ModelRows(kind, [lambda rows=rows: [rows]], len(rows)) for kind, rows in parts]
     return fit_segments(schema, segments, host_count, _derive_seed(parts[0][1], seed), settings).open_model_set()
 
 

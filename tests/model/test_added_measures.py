@@ -5,10 +5,10 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.synopsis.parts import Moment
-from draftmark.schema import Column, TableSchema
 from tests.model.test_job_steps import build_file, build_plan, subtract_where
 
 OLD_SCHEMA = TableSchema("events", (Column("amount", ColumnType.BIGINT),))

@@ -7,9 +7,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TimeBucketKey
 from tests.model.local_table import LocalTable
 from tests.model.model_helpers import HOUR_US, SCHEMA, START_US, generate_rows, list_groups, list_misses

@@ -8,14 +8,14 @@ import pyarrow as pa
 import pytest
 
 from draftmark.bench.accuracy import SmallTable
+from draftmark.catalog.schema import Column
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation import evaluation
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.model.estimation.table_view import TableView
-from draftmark.query_budget import QueryBudget
-from draftmark.schema import Column
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import TopGroups
 from tests.model.awkward_tables import convert_hours
 from tests.model.local_table import LocalTable
@@ -153,7 +153,7 @@ def test_time_group_is_one_range_across_buckets_and_nights():
     table = LocalTable.build_in_state(
         "streaming", *infer_table({"ts": convert_hours(hours), "x": random.random(100_000)})
     )
-    view = TableView(table.schema, table.model_set.models)
+    view = SynopsisView(table.schema, table.model_set.models)
     for condition, range_count in (("TRUE", 0), ("ts::date <> '2027-01-13'", 1)):
         sql = f"SELECT COUNT(*) FROM events WHERE {condition} GROUP BY date_trunc('week', ts)"
         (aggregation,) = table.plan_query(sql).aggregations

@@ -6,7 +6,8 @@ import pyarrow.compute as pc
 import pytest
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
 from draftmark.model.coding import samples
 from draftmark.model.fitting import files, limits, pilots
 from draftmark.model.fitting.files import EncodedFile
@@ -15,7 +16,6 @@ from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.reports import ReportFormat, add_reports, create_initial_plan, fit_report
 from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.fitting.sampling import compute_expected_count
-from draftmark.schema import Column
 from tests.model.fitting_tables import SETTINGS, TABLES, create_table, draw_columns, encode_texts, split_rows
 from tests.model.synopsis_checks import check_synopsis
 

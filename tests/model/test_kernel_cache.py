@@ -6,11 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from draftmark import kernel_cache
+from draftmark.process import kernel_cache
 
 _KERNEL_SOURCE = """
 from draftmark.constants import FACTOR
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 @create_kernel_decorator()
 def scale_value(value):
@@ -22,8 +22,8 @@ _SCRIPT = "from draftmark.kernel import scale_value as k; print(k(10), len(k.sta
 @pytest.fixture
 def package_directory(tmp_path):
     directory = tmp_path / "draftmark"
-    directory.mkdir()
-    shutil.copy(kernel_cache.__file__, directory)
+    (directory / "process").mkdir(parents=True)
+    shutil.copy(kernel_cache.__file__, directory / "process")
     for name, source in {"__init__": "", "kernel": _KERNEL_SOURCE, "constants": "FACTOR = 2"}.items():
         (directory / f"{name}.py").write_text(source)
     return directory

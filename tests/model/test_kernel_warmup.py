@@ -13,7 +13,7 @@ from draftmark.cluster.kernels import compile_all_kernels
 from draftmark.model.container import pack_arrays, unpack_arrays
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.schema import TableSchema
+from draftmark.catalog.schema import TableSchema
 from draftmark.sql.aggregation import *
 
 def refuse_compilation(kernel, *arguments):

@@ -8,9 +8,9 @@ import pyarrow as pa
 import pytest
 
 from draftmark.bench.offline_models import DEFAULT_SETTINGS
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.query_budget import QueryBudget
 from tests.model.local_table import LocalTable
 from tests.model.model_helpers import (
     LAST_DAY_US,

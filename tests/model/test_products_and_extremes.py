@@ -7,10 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
 from draftmark.errors import DraftmarkError
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.schema import Column
 from tests.model.local_table import LocalTable
 from tests.model.model_helpers import HOUR_US, draw_zipf, encode_text, infer_table
 from tests.model.model_sets import STATE_NAMES, fit_parts, train_model

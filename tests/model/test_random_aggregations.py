@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation import model_set as model_set_module
 from draftmark.model.fitting.settings import FittingSettings
@@ -23,7 +24,6 @@ from draftmark.sql.aggregation import (
     Or,
     RowExpression,
 )
-from draftmark.storage_types import StorageType
 from tests.model.model_helpers import assert_groups_close, compute_truth, list_groups
 from tests.model.model_sets import STATE_NAMES, build_model_set
 from tests.model.test_random_schemas import check_estimates, draw_aggregation, draw_condition, draw_table

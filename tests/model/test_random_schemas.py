@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import (
     Aggregation,
@@ -21,7 +22,6 @@ from draftmark.sql.aggregation import (
     TimeBucketKey,
     TimeFieldKey,
 )
-from draftmark.storage_types import StorageType
 from tests.model.model_helpers import (
     HOUR_US,
     LAST_DAY_US,

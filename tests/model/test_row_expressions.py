@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark import query_budget
+from draftmark.concurrency import query_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.model_set import ModelSet
 from tests.model.model_helpers import compute_truth, convert_times, draw_zipf, encode_text, list_groups

@@ -8,7 +8,7 @@ from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.stratum_choice import choose_strata
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.table import fit_table
 from draftmark.sql.aggregation import (
@@ -29,7 +29,7 @@ def table():
     settings = FittingSettings(exact_row_count=0)
     parts = [rows.slice(start, 20_000) for start in range(0, len(rows), 20_000)]
     synopses = [fit_table(schema, [lambda part=part: [part]], len(part), 1, settings) for part in parts]
-    return TableView(schema, list(map(StoredSynopsis, synopses))), rows
+    return SynopsisView(schema, list(map(StoredSynopsis, synopses))), rows
 
 
 @pytest.mark.parametrize("grouped", [(), ("lane",), ("carrier",), ("lane", "carrier")])

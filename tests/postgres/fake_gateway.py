@@ -9,12 +9,12 @@ from contextlib import contextmanager
 import pyarrow as pa
 import uvloop
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.gateway.answer_checks import check_answer
 from draftmark.gateway.api import QueryResult, User
 from draftmark.gateway.users import create_credentials, create_decoy_credentials
 from draftmark.protocols.postgres.server import start_postgres_server
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing.parser import parse_uncached_statement
 from draftmark.sql.planning.planner import plan_select
 

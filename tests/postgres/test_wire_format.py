@@ -140,7 +140,7 @@ def test_decoders_raise_only_protocol_errors(seed):
     decoded_count = 0
     for _ in range(10_000):
         with suppress(PostgresError):
-            decoder = frontend.FrameDecoder()
+            decoder = frontend.FrontendDecoder()
             decoder.add_bytes(mutate_bytes(generator, b"".join(generator.sample(SEED_MESSAGES, 2))))
             while frame := decoder.take_frame(True, frontend.MAX_MESSAGE_BYTES):
                 frontend.decode_request(*frame)

@@ -10,8 +10,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
-from draftmark.config import CoordinatorConfig, NodeConfig, ProcessConfig
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.coordinator.context import open_context, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import EpochRecord, ShardRecord, encode_record, get_shard_key
@@ -19,8 +19,8 @@ from draftmark.ingest.messages import CLOSE_TICK, WRITE, CloseTickRequest, Write
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.replica_host import ReplicaHost, open_replica_host
 from draftmark.node.write_service import register_write_service
+from draftmark.process.config import CoordinatorConfig, NodeConfig, ProcessConfig
 from draftmark.replication.client import ShardClient
-from draftmark.schema import Column, TableSchema
 from draftmark.storage.commands import AppendRows, Piece, encode_entry
 from draftmark.storage.row_blocks import encode_blocks
 from draftmark.storage.shard_state import MAX_TICK

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
+from draftmark.catalog.schema import TableOrigin, TableSchema
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import EpochRecord, decode_record, encode_record, get_epoch_key, get_table_key
 from draftmark.replication.lost_keys import LOST_KEYS_KEY, LostKeys
-from draftmark.schema import TableOrigin, TableSchema
 from tests.coordinator.test_format_upgrade import join_as_node, shorten_probes  # noqa: F401
 
 

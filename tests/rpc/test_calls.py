@@ -7,10 +7,10 @@ import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.tls import create_client_context
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.client import MAX_CONNECTING_COUNT, MAX_ONE_WAY_QUEUED_BYTES
 from draftmark.rpc.frames import FrameKind, Message
-from draftmark.tls import create_client_context
 from tests.waiting import wait_until
 
 SECRET = "the-secret-of-this-test"

@@ -3,11 +3,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan import aggregate
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, ColumnKey, Measure
 
 SCHEMA = TableSchema(

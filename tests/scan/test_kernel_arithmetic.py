@@ -6,12 +6,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.packing.block_kernels import DECIMAL_SCALES, unscale_doubles
 from draftmark.packing.packed_rows import NO_CELL_CODES
 from draftmark.packing.segment_kernels import MAX_CELL_SPAN, encode_cells
 from draftmark.scan.kernels import view_read_only
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import RangeCondition
 from draftmark.storage.segment_writer import write_segment
 

@@ -9,11 +9,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.packing.packed_rows import RowChunk
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.scan.predicates import collect_input_columns, match_rows
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TimeBucketKey, TimeFieldKey
 from draftmark.sql.evaluation.buckets import compute_bucket_labels
 from draftmark.storage import segment_writer, segments

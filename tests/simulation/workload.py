@@ -3,9 +3,9 @@
 import itertools
 from functools import partial
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.cadence import choose_tick
 from draftmark.gateway.watermark import ClockReading, FloorTracker, FreshnessTracker
-from draftmark.schema import TableSchema
 from draftmark.storage.commands import AppendRows, CloseTick, Piece, RowsAppended, encode_entry
 from draftmark.storage.shard_state import MAX_TICK
 from tests.simulation.cluster import NODE_IDS, Cluster

@@ -7,8 +7,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError
-from draftmark.query_budget import QueryBudget
 from draftmark.scan.predicates import match_rows
 from draftmark.sql.evaluation.row_expressions import evaluate_rows
 from draftmark.sql.parsing.parser import parse_statement

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.column_values import decode_values
+from draftmark.catalog.column_values import decode_values
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation

@@ -1,8 +1,8 @@
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing import statements
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from tests.sql.harness import run_query

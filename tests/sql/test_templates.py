@@ -6,9 +6,9 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
 from draftmark.errors import DraftmarkError
-from draftmark.schema import Column
 from draftmark.sql.parsing.filter_templates import parse_filter
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.parsing.tokens import DIALECT

@@ -11,8 +11,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
-from draftmark.config import CoordinatorConfig, ProcessConfig
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.coordinator import records
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
@@ -20,7 +20,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WriteRequest, WriteResponse
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.ingest.writer import BatchWriter
-from draftmark.schema import Column, TableSchema
+from draftmark.process.config import CoordinatorConfig, ProcessConfig
 from draftmark.storage.commands import CloseTick, decode_results, encode_entry
 from draftmark.storage.shard_store import ShardStore
 

@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.packing.run_kernels import compute_max_bytes, read_run, write_run
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import RangeCondition
 from draftmark.sql.time_zones import DAY_US
 from draftmark.storage.backup_rows import encode_parquet_files, read_batch

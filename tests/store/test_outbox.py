@@ -2,9 +2,9 @@ import asyncio
 
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
 from draftmark.ingest.outbox import MAX_SHARED_COMMAND_BYTES, EntryWindow, ShardOutbox
-from draftmark.schema import Column
 from draftmark.storage.commands import AppendRows, encode_entry
 from tests.store.helpers import SCHEMA
 

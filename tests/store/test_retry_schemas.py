@@ -1,5 +1,5 @@
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 
 
 def test_retry_schemas_include_the_columns_from_before_each_reused_name():

@@ -10,14 +10,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from draftmark.bench.datasets import create_generator
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.hashing import compute_digest
 from draftmark.ingest.splitting import Chunk, split_chunks
-from draftmark.schema import Column, TableSchema
 from draftmark.storage.commands import decode_entry, encode_entry
 from draftmark.storage.row_blocks import decode_blocks, encode_blocks
-from draftmark.storage.shard_state import RowBlock
+from draftmark.storage.shard_state import TickBlock
 from tests.store.helpers import SCHEMA, generate_rows
 
 VALUE_SCHEMA = TableSchema(
@@ -43,9 +43,9 @@ FORMAT_1_ENTRY = (
 )
 
 
-def split_rows(rows: pa.Table, bounds: list[int]) -> list[RowBlock]:
+def split_rows(rows: pa.Table, bounds: list[int]) -> list[TickBlock]:
     blocks = encode_blocks(rows, np.arange(rows.num_rows, dtype=np.uint32), np.array(bounds))
-    return [RowBlock(1, int(row_count), columns) for row_count, columns in zip(np.diff(bounds), blocks, strict=True)]
+    return [TickBlock(1, int(row_count), columns) for row_count, columns in zip(np.diff(bounds), blocks, strict=True)]
 
 
 @settings(deadline=None, derandomize=True, database=None, max_examples=300)
@@ -82,7 +82,7 @@ def test_entries_of_format_1_are_decoded():
     assert entry[0] == 1
     for power, command in zip((0, 7, 15, 31, 62), decode_entry(entry), strict=True):
         expected = {"text": ["a", None, "bc"], "integer": [1, 2**power, 1], "real": [0.25, None, power / 3]}
-        assert decode_blocks(VALUE_SCHEMA, [RowBlock(1, 3, command.columns)], list(expected)).to_pydict() == expected
+        assert decode_blocks(VALUE_SCHEMA, [TickBlock(1, 3, command.columns)], list(expected)).to_pydict() == expected
 
 
 @pytest.mark.parametrize("name", ["freight", "shipments_2"])
@@ -91,7 +91,7 @@ def test_an_entry_takes_under_a_quarter_of_the_raw_bytes(name):
     rows, schema = generator.generate_batch(10**7, 4000), generator.schema
     entry = encode_entry([split_chunks(schema, [Chunk(b"", 0, rows, 0, lambda: np.zeros(4000, np.int32))])[0][0]])
     assert len(entry) < 4000 * schema.raw_row_bytes / 4
-    block = RowBlock(1, 4000, decode_entry(entry)[0].columns)
+    block = TickBlock(1, 4000, decode_entry(entry)[0].columns)
     assert decode_blocks(schema, [block], rows.column_names).to_pydict() == rows.to_pydict()
 
 
@@ -107,7 +107,7 @@ def test_malformed_blocks_are_refused_or_decode_to_valid_offsets(row_count):
         if generator.random() < 0.2:
             del column[generator.randrange(len(column)) :]
         with suppress(DraftmarkError):
-            decoded = decode_blocks(SCHEMA, [RowBlock(1, row_count, list(map(bytes, columns)))], rows.column_names)
+            decoded = decode_blocks(SCHEMA, [TickBlock(1, row_count, list(map(bytes, columns)))], rows.column_names)
             decoded.validate()
             assert decoded.num_rows == row_count
 

@@ -8,10 +8,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
 from draftmark.errors import DraftmarkError
 from draftmark.scan.predicates import match_rows
-from draftmark.schema import Column
 from draftmark.sql.aggregation import And, Or, RangeCondition, TextCondition
 from draftmark.storage import segment_writer
 from draftmark.storage.checkpoints import open_checkpoint

@@ -8,9 +8,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Or, RangeCondition, TextCondition
 from draftmark.storage import checkpoints, compaction, segment_writer
 from draftmark.storage.commands import DropRows

@@ -6,7 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.coordinator.records import TICK_KEY, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest import admission, chunk_sizes, dispatcher, outbox, pacing, routing_maps
@@ -17,7 +18,6 @@ from draftmark.ingest.pacing import RoundPacer
 from draftmark.ingest.routing import RoutingMap
 from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.replication.settings import MAX_PAYLOAD_BYTES
-from draftmark.schema import Column, TableSchema
 from draftmark.storage import shard_state
 from draftmark.storage.commands import AppendRows, CloseTick, FinishBatch, OpenBatch, decode_entry, encode_entry
 from draftmark.storage.shard_state import HOUR_US, LEASE_US

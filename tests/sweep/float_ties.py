@@ -9,9 +9,9 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.expressions import SqlType
-from draftmark.storage_types import StorageType
 from tests.sweep.claims import index_rows
 
 ROUNDING_ERROR = 1e-12

@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_values import decode_values
+from draftmark.catalog.column_values import decode_values
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.time_zones import DAY_US, HOUR_US, MINUTE_US, SECOND_US
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from draftmark.bench.accuracy import SmallTable
-from draftmark.column_values import encode_values
+from draftmark.catalog.column_values import encode_values
 from draftmark.errors import DraftmarkError
 from draftmark.sql.parsing.parser import parse_statement
 from tests.differential.grammar import QueryGenerator

@@ -9,8 +9,9 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
-from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.health import read_published_manifest
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
@@ -20,10 +21,9 @@ from draftmark.errors import DraftmarkError
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.server import run_node
+from draftmark.process.config import CoordinatorConfig, GatewayConfig, NodeConfig
 from draftmark.replication.client import ShardClient
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, Measure
-from draftmark.tasks import cancel_tasks
 
 TIMEOUT_S = 120.0
 # Nodes with the same secret and host_id share their training slots, so each test process has its own secret.

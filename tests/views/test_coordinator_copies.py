@@ -4,7 +4,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from draftmark.coordinator.base import Entry
+from draftmark.coordinator.base import VersionedValue
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key
@@ -64,7 +64,7 @@ def test_replica_observes_an_election_at_once_and_new_voters_once_they_are_on_di
 
 def test_shard_records_with_a_flipped_bit_are_not_read(tmp_path):
     async def store_records():
-        topology = Topology(MemoryCoordinator({get_epoch_key(0): Entry(encode_record(EpochRecord(0)), 1)}))
+        topology = Topology(MemoryCoordinator({get_epoch_key(0): VersionedValue(encode_record(EpochRecord(0)), 1)}))
         await topology.refresh()
         await ShardRecordFile(path, topology, b"cluster").store_records([0])
 

@@ -10,10 +10,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from draftmark.column_types import ColumnType
-from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView, ViewManifest
 from draftmark.coordinator import copies
-from draftmark.coordinator.base import Entry
+from draftmark.coordinator.base import VersionedValue
 from draftmark.coordinator.context import open_context, ping_node, write_node_record
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import LOST_TICKS_KEY, NO_REGISTRATION, REFUSAL_KEY, TICK_KEY, get_table_key
@@ -25,7 +26,6 @@ from draftmark.node.joining import verify_coordinator
 from draftmark.node.server import run_node
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
-from draftmark.schema import Column, TableSchema
 from draftmark.storage.commands import DropRows, PurgeRows, encode_entry
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.shard_store import ShardStore
@@ -117,7 +117,7 @@ def test_models_omit_the_rows_that_a_lost_retention_has_deleted(tmp_path):
 @pytest.mark.parametrize("changes", [{"may_be_outdated": True}, {"dropped_tick": 1}])
 def test_models_are_refused_until_they_omit_what_a_lost_retention_has_deleted(changes):
     schema = TableSchema("events", (Column("cost", ColumnType.DOUBLE),), "id", **changes)
-    manifest = LoadedManifest("digest", Manifest({"id": TableView()}), {"id": TableModels((), [])})
+    manifest = LoadedManifest("digest", ViewManifest({"id": TableView()}), {"id": TableModels((), [])})
     view = ServedView(5, "partial", manifest)
     assert not view.has_models(schema)
     with pytest.raises(DraftmarkError, match="retry once every shard has returned, or run recover-shard"):
@@ -168,7 +168,7 @@ def test_stale_read_of_a_starting_node_does_not_refuse_the_coordinator(tmp_path,
         async def read_stale_entry(key):
             entry = await read_entry(key)
             is_stale = key in stale_keys and not stale_keys.remove(key)
-            return Entry(b"1", 1) if is_stale else entry
+            return VersionedValue(b"1", 1) if is_stale else entry
 
         await cluster.context.copies.refresh_copies()
         await cluster.stop_nodes("node-0")

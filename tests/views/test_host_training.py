@@ -12,7 +12,7 @@ from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node import delta_fetcher, report_collector, shard_groups, shard_trainer, training_threads
-from draftmark.node.report_messages import FitTask, PilotTask, RowSource
+from draftmark.node.report_messages import FitTask, PilotTask, ReportSource
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster, run_scenario
@@ -40,7 +40,9 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
     hosts = {f"node-{index}": f"host-{index % host_count}" for index in range(node_count)}
     planner = ReplicaPlanner({node_id: NodeRecord(node_id, host, "") for node_id, host in hosts.items()}, {}, hosts, ())
     planner.add_shards(range(node_count))
-    candidates = [[RowSource(node_id, shard) for node_id in replicas] for shard, replicas in planner.replicas.items()]
+    candidates = [
+        [ReportSource(node_id, shard) for node_id in replicas] for shard, replicas in planner.replicas.items()
+    ]
     groups = group_sources(candidates, hosts, row_count, slot_count=3, controller_id="node-0")
     assert len(groups) in expected_counts
     assert sorted(source.rows for group in groups for source in group) == list(range(node_count))
@@ -50,7 +52,7 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
 
 def test_training_nodes_read_their_own_replicas():
     hosts = {f"node-{index}": "host" for index in range(30)}
-    candidates = [[RowSource(f"node-{(shard + offset) % 30}", shard) for offset in range(3)] for shard in range(30)]
+    candidates = [[ReportSource(f"node-{(shard + offset) % 30}", shard) for offset in range(3)] for shard in range(30)]
     groups = group_sources(candidates, hosts, 10**9, slot_count=10, controller_id="node-0")
     assert [len({source.node_id for source in group}) for group in groups] == [1] * 10
     assert sorted(source.rows for group in groups for source in group) == list(range(30))

@@ -4,12 +4,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.cluster import admin
-from draftmark.column_types import ColumnType
 from draftmark.controller import key_limit
 from draftmark.controller.key_limit import choose_coarsening, estimate_key_counts, sketch_keys
 from draftmark.controller.view import Coarsening, Cut, ModelKind, ModelRecord, RowRange, TableView
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
 from draftmark.storage.model_files import FileReference
 from tests.views.harness import run_scenario, wait_for_row_count, wait_for_state

@@ -13,7 +13,7 @@ import pytest
 
 from draftmark.cluster import admin
 from draftmark.cluster.rebuild import rebuild_coordinator
-from draftmark.config import NodeConfig, ProcessConfig
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller import deltas, file_audit
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord
 from draftmark.controller.view import RECOVERY_VIEW_KEY, ViewRecord, decode_view
@@ -39,9 +39,9 @@ from draftmark.node.backup_service import open_backup_service
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.joining import create_or_join_cluster, join_cluster, verify_coordinator
 from draftmark.node.server import run_node
+from draftmark.process.config import NodeConfig, ProcessConfig
 from draftmark.protocols import server
 from draftmark.replication.override import force_recovery
-from draftmark.tasks import cancel_tasks
 from tests import waiting
 from tests.views.harness import COMMON_CONFIG, TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
 from tests.views.test_successors import count_exactly, open_sql_runner

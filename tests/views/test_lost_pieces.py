@@ -8,12 +8,12 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableOrigin, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest import writer
 from draftmark.ingest.lost_pieces import BatchIdentity, find_refusal_cause
 from draftmark.node import recovered_shards
 from draftmark.replication.override import LostTicks, record_lost_ticks
-from draftmark.schema import TableOrigin, TableSchema
 from draftmark.storage.batch_archive import merge_archives, write_archive
 from draftmark.storage.commands import Routing, StoredKey
 from draftmark.storage.shard_state import HOUR_US, LOST_KEYS_ID, MAX_TICK, FinishedRecord

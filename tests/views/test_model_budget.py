@@ -1,11 +1,11 @@
 import msgspec
 import pytest
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.cluster.admin import update_settings
-from draftmark.column_types import ColumnType
 from draftmark.controller.model_budget import FILE_SHARE, compute_table_limits
-from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView, decode_manifest
-from draftmark.schema import Column, TableSchema
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView, ViewManifest, decode_manifest
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
 
 SCHEMA = TableSchema("events", tuple(Column(name, ColumnType.DOUBLE) for name in "abcdefgh"))
@@ -18,7 +18,7 @@ SCHEMA = TableSchema("events", tuple(Column(name, ColumnType.DOUBLE) for name in
 def test_largest_tables_share_what_the_others_leave_of_the_budget(row_counts, expected_ids):
     ranges = {str(index): RowRange(Cut(0), Cut(1), row_count) for index, row_count in enumerate(row_counts)}
     tables = {key: TableView((ModelRecord(rows, ModelKind.WINDOW, None),)) for key, rows in ranges.items()}
-    limits = compute_table_limits(16 * 10**9, dict.fromkeys(tables, SCHEMA), Manifest(tables))
+    limits = compute_table_limits(16 * 10**9, dict.fromkeys(tables, SCHEMA), ViewManifest(tables))
     assert "".join(sorted(limits)) == expected_ids and len(set(limits.values())) <= 1
     total_bytes = sum(limits.get(key, 0.0385 * 64 * rows.row_count) for key, rows in ranges.items())
     assert not limits or total_bytes == pytest.approx(FILE_SHARE * 16 * 10**9)

@@ -7,7 +7,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from draftmark.config import NodeConfig
 from draftmark.controller import remote_tasks
 from draftmark.controller.model_messages import RENEW_TASK
 from draftmark.controller.remote_tasks import TaskRegistry, run_remote_task
@@ -16,6 +15,7 @@ from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError
 from draftmark.node.model_service import open_model_service
+from draftmark.process.config import NodeConfig
 from draftmark.rpc import Empty, Method
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_files import FileReference, ModelFileStore, compute_digest

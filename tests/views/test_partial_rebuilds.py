@@ -6,7 +6,8 @@ from datetime import UTC, datetime
 import pyarrow as pa
 import pytest
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.controller import remote_tasks, training_policy
 from draftmark.controller import view as view_module
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
@@ -15,7 +16,6 @@ from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
-from draftmark.schema import Column, TableSchema
 from tests.views.harness import run_scenario, wait_until
 
 DAY_COUNT, DAY_ROW_COUNT = 6, 100

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 from draftmark.controller import deletions
-from draftmark.coordinator.base import INCARNATION_KEY, Entry
+from draftmark.coordinator.base import INCARNATION_KEY, VersionedValue
 from draftmark.coordinator.incarnations import commit_upgrade
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import UNCOPIED_KEYS_KEY
@@ -222,7 +222,7 @@ async def write_batches_as_version_0_3(cluster, monkeypatch, schema, keys):
 
 async def begin_key_migration(cluster):
     incarnation = await cluster.coordinator.read_entry(INCARNATION_KEY)
-    incarnation = Entry(incarnation.value[:-2], incarnation.revision)
+    incarnation = VersionedValue(incarnation.value[:-2], incarnation.revision)
     await record_earlier_overrides(cluster.coordinator, incarnation)
     await commit_upgrade(cluster.coordinator, incarnation)
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from draftmark.catalog.ticks import parse_watermark
 from draftmark.controller import deltas, publisher, retention, table_updater, training
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord
 from draftmark.controller.model_messages import BuildWindow
@@ -23,7 +24,6 @@ from draftmark.ingest.writer import BatchWriter
 from draftmark.node.scan_service import SCAN_SHARD, ScanRequest
 from draftmark.replication.client import ShardClient
 from draftmark.storage.shard_state import ShardState
-from draftmark.ticks import parse_watermark
 from tests.views.harness import COUNT_ALL, TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import open_sql_runner
 

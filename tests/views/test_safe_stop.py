@@ -9,7 +9,7 @@ from draftmark.cluster import admin, status
 from draftmark.cluster.status import collect_status
 from draftmark.controller.health import list_under_replicated_shards
 from draftmark.controller.publisher import Publisher
-from draftmark.controller.view import Manifest
+from draftmark.controller.view import ViewManifest
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.records import NodeRecord
 from draftmark.replication.client import ShardClient
@@ -86,4 +86,4 @@ def test_all_shards_count_while_one_stop_would_leave_too_few_copies_of_the_coord
     reports = {key: key not in down_ids for key in nodes}
     survey = SimpleNamespace(reports=reports, list_under_replicated_shards=lambda _: [])
     topology = SimpleNamespace(nodes=nodes, shards={0: None, 1: None})
-    assert list_under_replicated_shards(survey, topology, Manifest()) == ([] if is_safe else [0, 1])
+    assert list_under_replicated_shards(survey, topology, ViewManifest()) == ([] if is_safe else [0, 1])

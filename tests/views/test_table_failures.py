@@ -4,10 +4,10 @@ import time
 
 import pytest
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller import table_updater, training
 from draftmark.controller.training_policy import TrainingPolicy
 from draftmark.replication.override import force_recovery
-from draftmark.schema import TableSchema
 from draftmark.storage.shard_store import ShardStore
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_for_state
 from tests.views.test_successors import count_exactly, open_sql_runner

@@ -6,12 +6,12 @@ import time
 
 import pytest
 
+from draftmark.concurrency.tasks import ExpiringLock, cancel_tasks, gather_or_cancel
 from draftmark.controller import delta_jobs
 from draftmark.coordinator.records import HEARTBEAT_KEY
 from draftmark.model.fitting import pilots
 from draftmark.node import hosted_replica, model_service, shard_trainer
 from draftmark.storage import shard_store
-from draftmark.tasks import ExpiringLock, cancel_tasks, gather_or_cancel
 from tests.views.harness import TIMEOUT_S, run_scenario
 from tests.views.test_isolation import intercept_builds
 from tests.waiting import wait_until

@@ -6,13 +6,13 @@ from contextvars import ContextVar
 
 import pytest
 
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.host_memory import HostMemory
 from draftmark.controller.model_messages import BuildWindow, SubtractRows, TrainingQueue
 from draftmark.node import shard_trainer, training_memory
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.node.training_memory import MemoryBudget
-from draftmark.tasks import gather_or_cancel
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
 from tests.views.test_successors import open_sql_runner
 

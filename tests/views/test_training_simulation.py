@@ -8,13 +8,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, PlanRecord, RowRange, TableView
 from draftmark.model.fitting.policy import choose_window_row_count
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import Column, TableSchema
 from draftmark.storage.model_files import FileReference
 
 SCHEMA = TableSchema("events", (Column("cost", ColumnType.DOUBLE),), "events-id")

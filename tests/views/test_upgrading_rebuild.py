@@ -1,7 +1,7 @@
 """A rebuild of the coordinator from the copy of an earlier version is also an upgrade."""
 
 from draftmark.cluster import rebuild
-from draftmark.coordinator.base import INCARNATION_KEY, Entry
+from draftmark.coordinator.base import INCARNATION_KEY, VersionedValue
 from draftmark.coordinator.records import decode_record
 from draftmark.replication.lost_keys import LOST_KEYS_KEY, LostKeys
 from draftmark.replication.override import force_recovery
@@ -12,7 +12,7 @@ from tests.views.test_lost_coordinator_data import rebuild_from_nodes
 def test_rebuild_records_the_keys_that_an_earlier_override_may_have_lost(tmp_path, monkeypatch):
     def plan_from_format_2(copy, inventories):
         value, revision = copy[INCARNATION_KEY]
-        copy[INCARNATION_KEY] = Entry(value.rpartition(b"/")[0] + b"/2", revision)
+        copy[INCARNATION_KEY] = VersionedValue(value.rpartition(b"/")[0] + b"/2", revision)
         return plan_rebuild(copy, inventories)
 
     async def scenario(cluster):

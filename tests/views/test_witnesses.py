@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view, encode_view
 from draftmark.coordinator.copies import COPY_VIEW
 from draftmark.coordinator.witnesses import READ_WITNESS, WITNESS_LEASE_S
@@ -14,7 +15,6 @@ from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.sql.parsing.statements import CreateUser, DropUser
-from draftmark.tasks import cancel_tasks
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
 
 

@@ -8,12 +8,12 @@ from contextlib import closing
 import numpy as np
 import zstandard
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.key_copies import distribute_records
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
 from draftmark.storage.batch_archive import RECORD_TYPE, compute_restore_tag, view_restore_tags
 from draftmark.storage.shard_state import ABANDONED_TICK, MIN_OWNER_TAG, compute_owner_tag

@@ -13,11 +13,14 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 
 from draftmark.backup.row_ages import clip_jumps
+from draftmark.catalog.replaced_rows import list_stored_schemas
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, TickJump
 from draftmark.controller.deletions import read_deletion_record
 from draftmark.controller.health import fetch_manifest
 from draftmark.controller.retention import PURGE_HOLDS_PREFIX, PurgeHold
-from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
+from draftmark.controller.view import VIEW_KEY, TableView, ViewManifest, ViewRecord, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX, STREAMS_PREFIX
@@ -27,12 +30,9 @@ from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.ingest.writer import BARRIER_KEY, MAX_BARRIER_DURATION_S
 from draftmark.node.backup_service import QuietPeriod
-from draftmark.replaced_rows import list_stored_schemas
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And
 from draftmark.sql.views import ViewDefinition
 from draftmark.storage.commands import AddTombstone, decode_entry
-from draftmark.tasks import cancel_tasks
 
 _WATERMARK_TIMEOUT_S = 30.0
 _HOLD_RENEWAL_INTERVAL_S = 15.0
@@ -43,7 +43,7 @@ _LAST_WATERMARK_KEY = "backup_watermark"
 @dataclass(frozen=True)
 class ClusterState:
     period: QuietPeriod
-    manifest: Manifest  # Of the view at `tick`.
+    manifest: ViewManifest  # Of the view at `tick`.
     schemas: list[TableSchema]
     restoring_names: list[str]  # Of the tables that are omitted, because a restore has not finished them.
     users: list[UserRecord]
@@ -79,7 +79,7 @@ async def wait_for_view(context: ProcessContext, min_tick: int) -> ViewRecord:
     raise DraftmarkError(ErrorCode.UNAVAILABLE, "the cluster's watermark is not advancing")
 
 
-def check_complete(context: ProcessContext, manifest: Manifest) -> None:
+def check_complete(context: ProcessContext, manifest: ViewManifest) -> None:
     if manifest.lagging_shards:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard-{min(manifest.lagging_shards)} is lagging")
     for shard_id, epoch in context.topology.epochs.items():
@@ -87,7 +87,7 @@ def check_complete(context: ProcessContext, manifest: Manifest) -> None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard-{shard_id} is being recovered")
 
 
-async def read_complete_view(context: ProcessContext) -> tuple[int, Manifest]:
+async def read_complete_view(context: ProcessContext) -> tuple[int, ViewManifest]:
     """Return the tick and the manifest of a view that covers every acknowledged row."""
     view = await wait_for_view(context, await read_issued_tick(context) + 1)
     check_complete(context, manifest := await fetch_manifest(context, view))
@@ -154,7 +154,9 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     return ClusterState(period, manifest, schemas, restoring_names, users, streams, jumps, sql_views)
 
 
-def select_tables(tables: Mapping[str, TableSchema], manifest: Manifest, finished_ids: set[str]) -> list[TableSchema]:
+def select_tables(
+    tables: Mapping[str, TableSchema], manifest: ViewManifest, finished_ids: set[str]
+) -> list[TableSchema]:
     """`tables` is newer than `manifest`. `finished_ids` is older, and omits the tables that a restore was filling."""
     table_ids = list_stored_schemas(tables.values())
     if any(table.models and table_id not in table_ids for table_id, table in manifest.tables.items()):

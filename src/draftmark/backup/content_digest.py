@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from draftmark.schema import TableSchema
+from draftmark.catalog.schema import TableSchema
 from draftmark.storage.backup_location import compute_checksum
 
 _SCHEMA_FIELD_COUNT, _COLUMN_FIELD_COUNT, _ORIGIN_FIELD_COUNT, _ROUTING_FIELD_COUNT = 15, 7, 8, 8

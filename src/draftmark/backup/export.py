@@ -26,6 +26,10 @@ from draftmark.backup.index import (
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_ages import list_step_ticks, split_by_age
 from draftmark.backup.unfinished_batches import list_unfinished_batches
+from draftmark.catalog.replaced_rows import omit_replaced_rows
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import format_watermark
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -40,20 +44,16 @@ from draftmark.node.backup_service import (
     SplitRowsRequest,
     VerifyFilesRequest,
 )
-from draftmark.replaced_rows import omit_replaced_rows
 from draftmark.replication.client import ShardClient
 from draftmark.replication.lost_keys import list_shards_with_lost_keys
-from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
-from draftmark.tasks import gather_or_cancel
-from draftmark.ticks import format_watermark
 
 _CALL_TIMEOUT_S = 600.0
 _MIN_DRAIN_TIME_S = 0.5
 _MAX_DRAIN_TIME_S = 8.0
 
 
-class _Export(NamedTuple):
+class _BackupExport(NamedTuple):
     row_set: RowSet
     file_names: list[str]
 
@@ -151,7 +151,7 @@ class BackupWriter:
         return [name for response in responses for name in response.file_sizes], batches
 
     async def _export_tables(
-        self, state: ClusterState, existing: list[_Export], unfinished_batches: list[UnfinishedBatch]
+        self, state: ClusterState, existing: list[_BackupExport], unfinished_batches: list[UnfinishedBatch]
     ) -> list[TableBackup]:
         row_counts = {
             schema.table_id: sum(model.rows.row_count for model in state.get_table_view(schema.table_id).models)
@@ -182,8 +182,8 @@ class BackupWriter:
             for schema in state.schemas
         ]
 
-    async def _export_shard(self, planner: "_FilePlanner", shard_id: int) -> list[_Export]:
-        exports: list[_Export] = []
+    async def _export_shard(self, planner: "_FilePlanner", shard_id: int) -> list[_BackupExport]:
+        exports: list[_BackupExport] = []
         for export in await planner.list_current_exports(shard_id):
             rows, last = export.row_set, exports[-1].row_set if exports else None
             overlaps = last and last.table_id == rows.table_id and rows.after_tick < last.through_tick
@@ -196,14 +196,14 @@ class BackupWriter:
                 shard_id, schema, rows.after_tick, rows.through_tick, rows.row_count, self._location, prefix
             )
             file_sizes = await self._shard_client.call_replica(shard_id, EXPORT_ROWS, request, _CALL_TIMEOUT_S)
-            exports.append(_Export(rows, sorted(file_sizes)))
+            exports.append(_BackupExport(rows, sorted(file_sizes)))
             self._file_validity[min(file_sizes)] = True
             self.written_bytes += sum(file_sizes.values())
             self.written_row_count += rows.row_count
             self._advance_progress(rows.row_count)
         return sorted(exports)
 
-    async def _verify_export(self, export: _Export) -> bool:
+    async def _verify_export(self, export: _BackupExport) -> bool:
         if (name := export.file_names[0]) not in self._file_validity:
             request, shard_id = VerifyFilesRequest(self._location, export.file_names), export.row_set.shard_id
             messages = await self._shard_client.call_replica(shard_id, VERIFY_FILES, request, _CALL_TIMEOUT_S)
@@ -217,7 +217,7 @@ class BackupWriter:
         self._report_progress(self._finished_row_count, self._total_row_count)
 
 
-def _list_exports(names: list[str], previous: BackupIndex | None) -> list[_Export]:
+def _list_exports(names: list[str], previous: BackupIndex | None) -> list[_BackupExport]:
     """Return the complete exports whose files have checksums, and which `previous` has not made obsolete."""
     listed_names, previous_tick = (set(previous.list_file_names()), previous.tick) if previous else (set(), 0)
     parts: defaultdict[tuple[RowSet, str], dict[str, int]] = defaultdict(dict)
@@ -225,13 +225,17 @@ def _list_exports(names: list[str], previous: BackupIndex | None) -> list[_Expor
         file = RowFile.from_name(name)
         if file and file.export_id and (name in listed_names or file.backup_tick > previous_tick):
             parts[file.row_set, file.export_id][name] = file.row_count
-    return [_Export(rows, sorted(files)) for (rows, _), files in parts.items() if sum(files.values()) == rows.row_count]
+    return [
+        _BackupExport(rows, sorted(files))
+        for (rows, _), files in parts.items()
+        if sum(files.values()) == rows.row_count
+    ]
 
 
 class _FilePlanner:
     """Divides the rows of each shard at one watermark into files."""
 
-    def __init__(self, shard_client: ShardClient, state: ClusterState, existing: list[_Export]) -> None:
+    def __init__(self, shard_client: ShardClient, state: ClusterState, existing: list[_BackupExport]) -> None:
         self.tick = state.tick
         self.schemas = {
             each.table_id: omit_replaced_rows(state.get_table_view(each.table_id).get_model_schema(each), state.tick)
@@ -244,7 +248,7 @@ class _FilePlanner:
         }
         self._digests = {table_id: list_column_digests(schema) for table_id, schema in self.schemas.items()}
         self._labels = {key: re.sub(r"\W", "_", schema.name, flags=re.ASCII) for key, schema in self.schemas.items()}
-        self._candidates: defaultdict[int, list[_Export]] = defaultdict(list)
+        self._candidates: defaultdict[int, list[_BackupExport]] = defaultdict(list)
         for export in existing:
             if self._is_candidate(rows := export.row_set):
                 self._candidates[rows.shard_id].append(export)
@@ -259,7 +263,7 @@ class _FilePlanner:
             and len(split_by_age(self._step_ticks[rows.table_id], rows.after_tick, rows.through_tick)) == 1
         )
 
-    async def list_current_exports(self, shard_id: int) -> list[_Export]:
+    async def list_current_exports(self, shard_id: int) -> list[_BackupExport]:
         """Return them by table and tick. A closed range of ticks only loses rows, so equal counts mean equal rows."""
         exports = sorted(self._candidates[shard_id], key=lambda each: (each.row_set.table_id, each.row_set.after_tick))
         ranges = [(rows.table_id, rows.after_tick, rows.through_tick) for rows, _ in exports]

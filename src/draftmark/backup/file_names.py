@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from draftmark.schema import TableSchema
+from draftmark.catalog.schema import TableSchema
 from draftmark.storage.backup_location import TEMPORARY_SUFFIX
 
 INDEX_SUFFIX = ".json"

@@ -6,16 +6,16 @@ import msgspec
 
 from draftmark.backup.content_digest import list_content_digests
 from draftmark.backup.file_names import INDEX_SUFFIX, RowFile, is_index_name, list_column_digests, parse_backup_tick
-from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import parse_watermark
 from draftmark.controller.clock import TickJump
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
-from draftmark.schema import TableSchema
 from draftmark.sql.views import ViewDefinition
 from draftmark.storage.backup_location import BackupLocation, compute_checksum
 from draftmark.storage.commands import Routing
-from draftmark.ticks import parse_watermark
 
 # Format 2 lacks SQL views, roles, the owners of tables and the settings of users.
 # Format 1 also has no checksum of the index or in file names.

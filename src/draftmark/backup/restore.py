@@ -17,6 +17,7 @@ from draftmark.backup.row_ages import get_ingest_tick, group_by_age, subtract_ju
 from draftmark.backup.row_loader import RowLoader
 from draftmark.backup.sql_views import translate_views
 from draftmark.backup.unfinished_batches import reopen_batches
+from draftmark.catalog.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import STREAMS_PREFIX
@@ -26,7 +27,6 @@ from draftmark.gateway.ddl import check_table_limit, check_user_limit
 from draftmark.gateway.sql_views import encode_view
 from draftmark.gateway.users import UserRecord
 from draftmark.replication.lost_keys import LostKeys, record_lost_keys
-from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
 from draftmark.sql.views import ViewDefinition
 from draftmark.storage.backup_location import BackupLocation
 

@@ -9,9 +9,9 @@ from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 from draftmark.backup.file_names import RowFile
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.clock import ClockRecord, TickJump
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
-from draftmark.schema import TableSchema
 
 
 def list_step_ticks(schema: TableSchema, backup_tick: int, jumps: tuple[TickJump, ...]) -> list[int]:

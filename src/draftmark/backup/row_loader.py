@@ -8,17 +8,17 @@ from functools import partial
 
 from draftmark.backup.cluster_state import wait_for_view
 from draftmark.backup.retries import ReportProgress, retry_step
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_bounded
 from draftmark.controller.health import fetch_manifest
-from draftmark.controller.view import Manifest, TableView
+from draftmark.controller.view import TableView, ViewManifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import BACKLOG_LIMIT, IngestAdmission
 from draftmark.node.backup_service import RESTORE_ROWS, RestoreRowsRequest
-from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
 from draftmark.storage.model_transfer import SuspectNodes
-from draftmark.tasks import gather_bounded
 
 _CALL_TIMEOUT_S = 45.0
 _VIEW_POLL_INTERVAL_S = 0.25
@@ -43,7 +43,7 @@ class RowLoader:
         self._admission = IngestAdmission()
         self._view_lock = asyncio.Lock()
         self._view_read_at_s = -_VIEW_POLL_INTERVAL_S
-        self._tick, self._manifest = 0, Manifest()
+        self._tick, self._manifest = 0, ViewManifest()
 
     async def load_files(self, files: list[tuple[TableSchema, str, int]]) -> None:
         """Each of `files` is (target table, file name, row count)."""

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from draftmark.backup.cluster_state import ClusterState
 from draftmark.backup.index import TableBackup, UnfinishedBatch
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_bounded, gather_or_cancel
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.table_records import ROUTING_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -18,7 +20,6 @@ from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.node.backup_service import LIST_UNFINISHED, ListUnfinishedRequest
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import list_affecting_losses, list_lost_ticks
-from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import pack_records
 from draftmark.storage.commands import (
     BATCH_ID_BYTES,
@@ -37,7 +38,6 @@ from draftmark.storage.shard_state import (
     OpenRecord,
     compute_owner_tag,
 )
-from draftmark.tasks import gather_bounded, gather_or_cancel
 
 _CALL_TIMEOUT_S = 30.0
 

@@ -13,16 +13,16 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from draftmark.bench.offline_models import Estimator
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.report import Rows
 from draftmark.bench.scoring import score_answer
 from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import normalize_truth
+from draftmark.catalog.schema import TableSchema
 from draftmark.client import Client
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.scan.preview import Preview, collect_preview
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.execution.executor import execute_select
 from draftmark.sql.execution.model_aggregations import estimate_aggregation
@@ -56,7 +56,7 @@ class AccuracyResult:
     """The `query_index` of a cell refers to `queries`. Several runs can be added to one result."""
 
     max_stratum_size: int | None = None  # See score_answer.
-    queries: list[Query] = field(default_factory=list)
+    queries: list[BenchmarkQuery] = field(default_factory=list)
     cell_tables: list[pa.Table] = field(default_factory=list)
     costs_ms: dict[str, list[float]] = field(default_factory=dict)
     refusals: Rows = field(default_factory=list)
@@ -65,7 +65,9 @@ class AccuracyResult:
     def cells(self) -> pa.Table:
         return pa.concat_tables(self.cell_tables).combine_chunks()
 
-    def add_answer(self, query: Query, confidence: float, answer: pa.Table | DraftmarkError, truth: pa.Table) -> None:
+    def add_answer(
+        self, query: BenchmarkQuery, confidence: float, answer: pa.Table | DraftmarkError, truth: pa.Table
+    ) -> None:
         """Score one answer or refusal. Those of one query must be added consecutively."""
         if not self.queries or self.queries[-1] is not query:
             self.queries.append(query)
@@ -81,7 +83,7 @@ class AccuracyResult:
         sql = pa.DictionaryArray.from_arrays(cells["query_index"].combine_chunks(), statements)
         pyarrow.parquet.write_table(cells.append_column("sql", sql), path, compression="zstd")
 
-    def add_cost(self, query: Query, cost_ms: float) -> None:
+    def add_cost(self, query: BenchmarkQuery, cost_ms: float) -> None:
         self.costs_ms.setdefault(query.query_class, []).append(cost_ms)
 
     def build_report(self, cost_name: str) -> dict[str, Any]:
@@ -162,7 +164,7 @@ def answer_from_models(
 def score_models(
     schema: TableSchema,
     estimator: Estimator,
-    queries: Sequence[Query],
+    queries: Sequence[BenchmarkQuery],
     truths: Iterable[pa.Table],
     result: AccuracyResult | None = None,
     small_tables: Sequence[SmallTable] = (),
@@ -186,14 +188,14 @@ def score_models(
     return result
 
 
-def fetch_truth(client: Client, query: Query, watermark: str | None) -> pa.Table:
+def fetch_truth(client: Client, query: BenchmarkQuery, watermark: str | None) -> pa.Table:
     """Return the normalized statistics of `query` from an exact scan of the rows up to `watermark`."""
     answer = client.query(query.truth_sql, mode="exact", as_of=watermark, timeout_ms=600_000)
     return normalize_truth(query, answer.table)
 
 
 def score_cluster(
-    client: Client, queries: Sequence[Query], mode: str, result: AccuracyResult | None = None
+    client: Client, queries: Sequence[BenchmarkQuery], mode: str, result: AccuracyResult | None = None
 ) -> AccuracyResult:
     """Score a cluster's answers against `exact` at each answer's own watermark."""
     result = result or AccuracyResult()

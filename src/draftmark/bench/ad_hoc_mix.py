@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from draftmark.bench.generator import DAY_US, SECOND_US
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_builder import MAX_DIMENSION_CARDINALITY, QueryBuilder
 
 _CLASS_PERCENTAGES = {"first_key": 20, "second_key": 20, "category": 20, "time": 20, "total": 10, "drill_down": 10}
@@ -18,7 +18,7 @@ _MIN_DEPENDENCE = 0.002
 _SELF_DEPENDENCE = 0.1
 
 
-def draw_ad_hoc_queries(builder: QueryBuilder) -> Iterator[Query]:
+def draw_ad_hoc_queries(builder: QueryBuilder) -> Iterator[BenchmarkQuery]:
     mix = _AdHocMix(builder)
     while True:
         yield mix.draw_query()
@@ -58,7 +58,7 @@ class _AdHocMix:
         entropies = self._get_entropy(first, first), self._get_entropy(second, second)
         return max(0, sum(entropies) - self._get_entropy(first, second)) / max(min(entropies), 1e-9)
 
-    def draw_query(self) -> Query:
+    def draw_query(self) -> BenchmarkQuery:
         builder = self._builder
         (query_class,) = self._random.choices(list(_CLASS_PERCENTAGES), list(_CLASS_PERCENTAGES.values()))
         grouped = {

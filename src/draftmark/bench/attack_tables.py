@@ -9,8 +9,8 @@ import pyarrow as pa
 from draftmark.bench.generator import HOUR_US, START_TIME_US, DataProfile, Incident, convert_hours_to_us
 from draftmark.bench.random_values import draw_zipf_indices
 from draftmark.bench.repeating_generator import StoredRowsGenerator
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 
 Columns = dict[str, np.ndarray | pa.Array]
 Random = np.random.Generator

@@ -22,7 +22,7 @@ from draftmark.bench.generator import (
 from draftmark.bench.random_columns import Columns, RandomColumns, build_table, is_during
 from draftmark.bench.random_values import draw_zipf_indices
 from draftmark.bench.repeating_generator import RepeatingGenerator
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 
 _DAY_COUNT = 14
 _HOST_COUNT = 4000

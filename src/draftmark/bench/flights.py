@@ -22,9 +22,9 @@ from draftmark.bench.generator import (
     build_schema,
 )
 from draftmark.bench.repeating_generator import StoredRowsGenerator
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.ticks import parse_watermark
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ticks import parse_watermark
 
 _COLUMN_TYPES = {
     "scheduled_at": ColumnType.TIMESTAMP,

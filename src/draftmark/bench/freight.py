@@ -27,7 +27,7 @@ from draftmark.bench.random_values import (
     draw_uniform,
     draw_zipf_indices,
 )
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.model.jit import compile_kernel
 
 DURATION_HOURS = 84

@@ -8,9 +8,9 @@ from types import MappingProxyType
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
-from draftmark.column_values import decode_values
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.column_values import decode_values
+from draftmark.catalog.schema import Column, TableSchema
 
 SECOND_US = 1_000_000
 MINUTE_US = 60 * SECOND_US

@@ -61,7 +61,7 @@ class IngestPlan:
     connection_count: int = 8
 
 
-class Acknowledgement(NamedTuple):
+class AcknowledgedBatch(NamedTuple):
     sent_s: float
     acknowledged_s: float
     first_watermark: str
@@ -70,13 +70,13 @@ class Acknowledgement(NamedTuple):
     body_bytes: int
 
 
-def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> list[Acknowledgement]:
+def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> list[AcknowledgedBatch]:
     generator = plan.dataset.create_generator()
     content_type, write_rows = FORMATS[plan.format_name]
     write_rows(generator.generate_sql_batch(0, 1), io.BytesIO())
     first_rows = iter(plan.rows[:: plan.batch_row_count][process_index :: plan.process_count])
 
-    def send_batches(connection_index: int) -> list[Acknowledgement]:
+    def send_batches(connection_index: int) -> list[AcknowledgedBatch]:
         acknowledgements = []
         with contextlib.closing(target.open_transport(process_index + connection_index)) as transport:
             for first_row in first_rows:
@@ -97,7 +97,7 @@ def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> lis
                 )
                 result = msgspec.json.decode(response, type=InsertResult)
                 acknowledgements.append(
-                    Acknowledgement(
+                    AcknowledgedBatch(
                         sent_s,
                         time.monotonic(),
                         result.first_watermark,
@@ -120,7 +120,7 @@ class IngestRun:
         self._target = target
         self._plan = plan
         self._schema = plan.dataset.create_generator().schema
-        self._futures: Sequence[Future[list[Acknowledgement]]] = [
+        self._futures: Sequence[Future[list[AcknowledgedBatch]]] = [
             submit_task(produce_batches, target, plan, index) for index in range(plan.process_count)
         ]
         self.visibility_s = np.empty(

@@ -11,7 +11,7 @@ import pyarrow.parquet
 from draftmark.bench.disk_cache import CACHE_DIRECTORY, write_cached_table
 from draftmark.bench.generator import DataProfile, build_schema
 from draftmark.bench.repeating_generator import StoredRowsGenerator
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _ROWS_PER_SCALE_FACTOR = 6_000_000

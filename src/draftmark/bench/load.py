@@ -17,7 +17,7 @@ from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.faults import Fault, inject_fault, validate_fault
 from draftmark.bench.ingest import IngestPlan, IngestRun
 from draftmark.bench.load_client import Outcome, ScheduledQuery, send_queries
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_builder import QueryBuilder
 from draftmark.bench.query_mix import draw_queries, iterate_queries
 from draftmark.bench.report import summarize_latencies
@@ -111,7 +111,7 @@ def submit_schedule(
     return [submit_task(send_queries, each, schedule[index::process_count], mode) for index, each in enumerate(targets)]
 
 
-def build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
+def build_schedule(plan: LoadPlan) -> tuple[list[BenchmarkQuery], list[ScheduledQuery]]:
     random = np.random.default_rng(plan.query_seed)
     warmup_count = int(plan.queries_per_s * plan.warmup_s)
     timed_count = max(1, int(plan.queries_per_s * plan.duration_s))
@@ -134,9 +134,9 @@ def build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
     ]
 
 
-def _draw_timed_queries(builder: QueryBuilder, plan: LoadPlan, offsets_s: Sequence[float]) -> list[Query]:
+def _draw_timed_queries(builder: QueryBuilder, plan: LoadPlan, offsets_s: Sequence[float]) -> list[BenchmarkQuery]:
     """With `plan.ingest`, each query's time range ends at the newest row that is sent before its second."""
-    queries: list[Query] = []
+    queries: list[BenchmarkQuery] = []
     mix = iterate_queries(builder, plan.mix)
     for second, query_count in Counter(map(int, offsets_s)).items():
         if plan.ingest and plan.ingest.rows_per_s:
@@ -171,7 +171,7 @@ def _summarize_groups(label_name: str, labels: Sequence[Any], outcomes: Sequence
     return [{label_name: label} | summarize_outcomes(group) for label, group in sorted(groups.items())]
 
 
-def _check_answers(target: Target, queries: Sequence[Query], outcomes: Sequence[Outcome]) -> dict[str, Any]:
+def _check_answers(target: Target, queries: Sequence[BenchmarkQuery], outcomes: Sequence[Outcome]) -> dict[str, Any]:
     result = AccuracyResult()
     with target.connect_client() as client:
         for outcome in outcomes:

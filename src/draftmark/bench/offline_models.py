@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis, encode_synopsis
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
@@ -21,7 +22,6 @@ from draftmark.model.fitting.messages import SharedPlan, share_plan
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.table import ChunkReader, fit_table
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 DEFAULT_SETTINGS = FittingSettings()
@@ -52,7 +52,7 @@ class ModelState:
     sample_seed: int = 0  # Redraws the pilot, the sample and the rounding.
 
 
-class Segment(NamedTuple):
+class ModelRows(NamedTuple):
     """The rows of one window or delta."""
 
     kind: SegmentKind
@@ -86,7 +86,7 @@ class Estimator(Protocol):
 
 
 def _plan_stream(
-    schema: TableSchema, first: Segment, row_count: int, host_count: int, seed: int, settings: FittingSettings
+    schema: TableSchema, first: ModelRows, row_count: int, host_count: int, seed: int, settings: FittingSettings
 ) -> SharedPlan:
     """The plan knows only the rows of `first`, so later rows bring new strata and times."""
     rate = planning.choose_pilot_rate(schema, first.row_count, settings)
@@ -99,7 +99,7 @@ def _plan_stream(
 
 def fit_segments(
     schema: TableSchema,
-    segments: Sequence[Segment],
+    segments: Sequence[ModelRows],
     host_count: int,
     seed: int,
     settings: FittingSettings = DEFAULT_SETTINGS,
@@ -153,7 +153,7 @@ def build_models(
         stop = int(share * generator.total_row_count)
         edges = np.linspace(start, stop, thread_count + 1).astype(np.int64).tolist()
         segments.append(
-            Segment(kind, [partial(_read_rows, generator, *pair) for pair in pairwise(edges)], stop - start)
+            ModelRows(kind, [partial(_read_rows, generator, *pair) for pair in pairwise(edges)], stop - start)
         )
         start = stop
     with ThreadPoolExecutor(thread_count) as pool:

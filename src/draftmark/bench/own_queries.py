@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from draftmark.bench.attack_tables import LANE_KINDS
 from draftmark.bench.datasets import SHIPMENT_GROUP_COLUMNS
 from draftmark.bench.generator import HOUR_US
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_builder import QueryBuilder
 from draftmark.bench.written_query import read_queries
 
@@ -100,13 +100,13 @@ _ATTACK_CLASSES: dict[str, dict[str, Callable[[QueryBuilder], _Parts]]] = {
 }
 
 
-def read_own_statements(dataset_name: str, table_name: str) -> list[Query]:
+def read_own_statements(dataset_name: str, table_name: str) -> list[BenchmarkQuery]:
     """Return the data set's fixed statements, if it has any. The class of each is its name."""
     queries = read_queries(_STATEMENT_FILES[dataset_name], table_name) if dataset_name in _STATEMENT_FILES else []
     return [replace(query, mix=OWN_MIX) for query in queries]
 
 
-def draw_own_queries(dataset_name: str, builder: QueryBuilder) -> Iterator[Query]:
+def draw_own_queries(dataset_name: str, builder: QueryBuilder) -> Iterator[BenchmarkQuery]:
     """Yield queries of the data set's own random classes in turn, if it has any."""
     for query_class, draw_parts in itertools.cycle(_ATTACK_CLASSES.get(dataset_name, {}).items()):
         scope, filters, measure = draw_parts(builder)

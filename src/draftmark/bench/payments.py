@@ -30,7 +30,7 @@ from draftmark.bench.random_values import (
     draw_normal,
     draw_uniform,
 )
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.model.jit import compile_kernel
 
 _DURATION_HOURS = 14 * 24

@@ -44,7 +44,7 @@ class Aggregate(msgspec.Struct, frozen=True):
         return statistics
 
 
-class Query(msgspec.Struct, frozen=True):
+class BenchmarkQuery(msgspec.Struct, frozen=True):
     """The outputs are the keys of `group_by`, then `aggregates`. `limit` keeps the largest of the first aggregate.
 
     `filter_count` excludes the time range and the keys of a drill-down. With `counts_nonzero_values`, the size of a

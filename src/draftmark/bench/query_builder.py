@@ -11,10 +11,10 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.bench.generator import DAY_US, RowGenerator
-from draftmark.bench.query import ADDITIVE_FUNCTIONS, Aggregate, Function, Query, format_literal
+from draftmark.bench.query import ADDITIVE_FUNCTIONS, Aggregate, BenchmarkQuery, Function, format_literal
 from draftmark.bench.truth import convert_to_floats
-from draftmark.column_types import ColumnType
-from draftmark.storage_types import StorageType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.storage_types import StorageType
 
 MAX_DIMENSION_CARDINALITY = 1000
 _SAMPLE_ROW_COUNT = 200_000
@@ -102,13 +102,15 @@ class QueryBuilder:
         group_by: Sequence[str],
         aggregates: Sequence[Aggregate],
         limit: int | None = None,
-    ) -> Query:
+    ) -> BenchmarkQuery:
         """`scope` has the time range and drill-down keys. No two queries of one builder have equal conditions."""
         conditions = (*scope, *filters)
         while conditions in self._used_conditions:
             conditions = (*scope, *filters, self._draw_tautology())
         self._used_conditions.add(conditions)
-        return Query(query_class, self.schema.name, tuple(aggregates), conditions, tuple(group_by), limit, len(filters))
+        return BenchmarkQuery(
+            query_class, self.schema.name, tuple(aggregates), conditions, tuple(group_by), limit, len(filters)
+        )
 
     def _draw_tautology(self) -> str:
         if self.time_column:

@@ -8,9 +8,9 @@ import pyarrow as pa
 
 from draftmark.bench.generator import build_nullable_array, build_text_array
 from draftmark.bench.random_values import compute_zipf_weights, derive_row_state, draw_uniform
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.jit import compile_kernel
-from draftmark.schema import TableSchema
-from draftmark.storage_types import StorageType
 
 Columns = dict[str, np.ndarray]  # Text is a code, NUMERIC is in cents, and a masked value is NULL.
 

@@ -7,8 +7,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.bench.generator import DataProfile, RowGenerator
-from draftmark.column_types import ColumnType
-from draftmark.schema import TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import TableSchema
 
 
 class RepeatingGenerator(RowGenerator):

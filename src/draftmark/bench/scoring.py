@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.truth import compute_true_values, convert_to_floats, format_group_keys
 
 SIZE_BANDS = ("empty", "<100", "100-10k", "10k-100k", "100k+")
@@ -21,7 +21,7 @@ Columns = dict[str, np.ndarray]
 
 def score_answer(
     query_index: int,
-    query: Query,
+    query: BenchmarkQuery,
     confidence: float,
     answer: pa.Table | None,
     truth: pa.Table,
@@ -80,7 +80,9 @@ def _take_labels(labels: list[str], indices: np.ndarray) -> pa.Array:
     return pa.array(labels, pa.string()).take(indices)
 
 
-def _read_answer(query: Query, answer: pa.Table | None) -> tuple[pa.ChunkedArray, list[np.ndarray], np.ndarray]:
+def _read_answer(
+    query: BenchmarkQuery, answer: pa.Table | None
+) -> tuple[pa.ChunkedArray, list[np.ndarray], np.ndarray]:
     """Return the keys, each aggregate's (estimate, low, high), and `may_be_empty`. Absent bounds have zero width."""
     if answer is None:
         return pa.chunked_array([], pa.string()), [np.empty((3, 0))] * len(query.aggregates), np.empty(0, bool)
@@ -97,7 +99,9 @@ def _read_answer(query: Query, answer: pa.Table | None) -> tuple[pa.ChunkedArray
     return format_group_keys(answer.select(outputs[:key_count])), intervals, is_marked
 
 
-def _find_absent_groups(query: Query, keys: pa.ChunkedArray, truth: pa.Table, is_refused: bool) -> pa.ChunkedArray:
+def _find_absent_groups(
+    query: BenchmarkQuery, keys: pa.ChunkedArray, truth: pa.Table, is_refused: bool
+) -> pa.ChunkedArray:
     """A near tie may change the groups that HAVING and LIMIT select, so only a list shorter than LIMIT lacks any."""
     if query.has_having_clause and not is_refused:
         return keys[:0]
@@ -109,7 +113,12 @@ def _find_absent_groups(query: Query, keys: pa.ChunkedArray, truth: pa.Table, is
 
 
 def _score_aggregate(
-    query: Query, index: int, interval: np.ndarray, statistics: pa.Table, groups: Columns, relative_tolerance: float
+    query: BenchmarkQuery,
+    index: int,
+    interval: np.ndarray,
+    statistics: pa.Table,
+    groups: Columns,
+    relative_tolerance: float,
 ) -> Columns:
     function = query.aggregates[index].function
     expected, magnitude, row_counts = compute_true_values(query, index, statistics)

@@ -31,9 +31,9 @@ from draftmark.bench.random_values import (
     draw_zipf_indices,
 )
 from draftmark.bench.repeating_generator import RepeatingGenerator
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.jit import compile_kernel
-from draftmark.storage_types import StorageType
 
 _START_S = 1_790_812_800  # 2026-10-01T00:00:00Z, a Thursday.
 _DAY_S = 86_400

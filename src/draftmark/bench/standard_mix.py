@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from draftmark.bench.generator import MINUTE_US, SECOND_US
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_builder import QueryBuilder
 
 _TOP_LANE_COUNT = 100
@@ -21,7 +21,7 @@ class StandardMix:
     def _draw_filters(self, key: str | int | None, group_by: Sequence[str]) -> list[str]:
         return self._builder.draw_filters(key, group_by)
 
-    def draw_queries(self) -> Iterator[Query]:
+    def draw_queries(self) -> Iterator[BenchmarkQuery]:
         """Each run of 100 queries has the exact class shares, except for the classes that the table cannot have."""
         builder = self._builder
         prerequisites = {
@@ -36,7 +36,7 @@ class StandardMix:
             self._random.shuffle(class_names)
             yield from map(self._draw_query, class_names)
 
-    def _draw_query(self, query_class: str) -> Query:
+    def _draw_query(self, query_class: str) -> BenchmarkQuery:
         builder = self._builder
         if query_class == "incident":
             return self._draw_incident_query()
@@ -64,7 +64,7 @@ class StandardMix:
         filters = self._draw_filters(key, group_by)
         return builder.build_query(query_class, scope, filters, group_by, builder.draw_aggregates())
 
-    def _draw_incident_query(self) -> Query:
+    def _draw_incident_query(self) -> BenchmarkQuery:
         builder = self._builder
         incident = self._random.choice(builder.profile.incidents)
         keys = [self._random.choice(incident.keys)] if self._random.random() < 0.5 else list(incident.keys)

@@ -7,11 +7,11 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from draftmark.bench.generator import HOUR_US, MINUTE_US, SECOND_US
-from draftmark.bench.query import Aggregate, Query, format_literal
+from draftmark.bench.query import Aggregate, BenchmarkQuery, format_literal
 from draftmark.bench.query_builder import QueryBuilder, format_timestamp
 
 
-def draw_stress_queries(builder: QueryBuilder) -> Iterator[Query]:
+def draw_stress_queries(builder: QueryBuilder) -> Iterator[BenchmarkQuery]:
     """Yield queries of every stress class that applies to the table, in turn."""
     for draw_query in itertools.cycle(_StressMix(builder).draw_functions):
         yield draw_query()
@@ -76,7 +76,7 @@ class _StressMix:
         measure: str | None = None,
         scope: Sequence[str] | None = None,
         group_by: Sequence[str] | None = None,
-    ) -> Query:
+    ) -> BenchmarkQuery:
         """Ask for SUM and AVG, half the time with COUNT. The defaults are a random measure, time range and grouping."""
         builder = self._builder
         measure = measure or self._random.choice(builder.measures)
@@ -93,7 +93,7 @@ class _StressMix:
     def _format_near(self, column: str, value: float, low_factor: float, high_factor: float) -> str:
         return self._builder.format_value(column, value * self._random.uniform(low_factor, high_factor))
 
-    def draw_three_way(self) -> Query:
+    def draw_three_way(self) -> BenchmarkQuery:
         interaction = self._random.choice(self._builder.profile.three_way_interactions)
         filters = [
             f"{column} {'>=' if self._random.random() < 0.75 else '<'} {self._format_near(column, value, 0.9, 1.1)}"
@@ -103,14 +103,14 @@ class _StressMix:
             filters.append(self._builder.draw_range_filter(interaction.measure))
         return self._build_query("three_way", filters, interaction.measure)
 
-    def draw_tariff_step(self) -> Query:
+    def draw_tariff_step(self) -> BenchmarkQuery:
         step = self._random.choice(self._builder.profile.steps)
         column, value = step.thresholds[0]
         low_factors, high_factors = self._random.choice([((0.85, 0.95), (0.99, 1)), ((1, 1.01), (1.05, 1.15))])
         low, high = self._format_near(column, value, *low_factors), self._format_near(column, value, *high_factors)
         return self._build_query("tariff_step", [f"{column} >= {low} AND {column} < {high}"], step.measure)
 
-    def draw_narrow_range(self) -> Query:
+    def draw_narrow_range(self) -> BenchmarkQuery:
         column = self._random.choice(self._builder.measures)
         fraction, selectivity = self._random.uniform(0, 0.98), 0.02 * 20 ** -self._random.random()
         values = self._builder.sorted_values[column]
@@ -118,29 +118,29 @@ class _StressMix:
             "narrow_range", [self._builder.format_quantile_range(column, values, fraction, selectivity)]
         )
 
-    def draw_far_tail(self) -> Query:
+    def draw_far_tail(self) -> BenchmarkQuery:
         column = self._random.choice(self._builder.measures)
         fraction = 10 ** self._random.uniform(-4, -2)
         operator, fraction = (">=", 1 - fraction) if self._random.random() < 0.8 else ("<=", fraction)
         bound = self._builder.format_quantile(column, self._builder.sorted_values[column], fraction)
         return self._build_query("far_tail", [f"{column} {operator} {bound}"], column)
 
-    def draw_point_mass(self) -> Query:
+    def draw_point_mass(self) -> BenchmarkQuery:
         column, value = self._random.choice(self._point_masses)
         operator = self._random.choice(["=", "=", "<>", "<", "<=", ">", ">="])
         literal = self._builder.format_value(column, value, is_exact=True)
         return self._build_query("point_mass", [f"{column} {operator} {literal}"])
 
-    def draw_equality(self) -> Query:
+    def draw_equality(self) -> BenchmarkQuery:
         column = self._random.choice(self._builder.measures)
         values = self._builder.sorted_values[column]
         literal = self._builder.format_value(column, values[self._random.randrange(len(values))], is_exact=True)
         return self._build_query("equality", [f"{column} = {literal}"])
 
-    def draw_signed_sum(self) -> Query:
+    def draw_signed_sum(self) -> BenchmarkQuery:
         return self._build_query("signed_sum", self._builder.draw_filters(), self._random.choice(self._signed_columns))
 
-    def draw_nulls(self) -> Query:
+    def draw_nulls(self) -> BenchmarkQuery:
         builder = self._builder
         column = self._random.choice(self._nullable_columns)
         if self._random.random() < 0.4:
@@ -150,7 +150,7 @@ class _StressMix:
         )
         return self._build_query("nulls", [condition, *builder.draw_filters()[:1]])
 
-    def draw_rare_text(self) -> Query:
+    def draw_rare_text(self) -> BenchmarkQuery:
         builder = self._builder
         column = self._random.choice(builder.dimensions)
         values = builder.distinct_values[column]
@@ -158,7 +158,7 @@ class _StressMix:
         range_filters = [builder.draw_range_filter(self._random.choice(builder.measures))][: self._random.randrange(2)]
         return self._build_query("rare_text", [builder.format_membership(column, [value]), *range_filters])
 
-    def draw_disjunction(self) -> Query:
+    def draw_disjunction(self) -> BenchmarkQuery:
         builder = self._builder
         operands = [builder.draw_range_filter(column) for column in self._random.choices(builder.measures, k=2)]
         if self._random.random() < 0.3:
@@ -166,10 +166,10 @@ class _StressMix:
         operator = self._random.choice([" OR ", " OR ", " OR NOT "])
         return self._build_query("disjunction", [f"({operator.join(operands)})", *builder.draw_filters()[:1]])
 
-    def draw_many_filters(self) -> Query:
+    def draw_many_filters(self) -> BenchmarkQuery:
         return self._build_query("many_filters", self._builder.draw_filters(filter_count=self._random.randint(3, 5)))
 
-    def draw_key_filter(self) -> Query:
+    def draw_key_filter(self) -> BenchmarkQuery:
         """Filter on some of the group columns, and group by another column."""
         builder, columns = self._builder, self._builder.schema.group_columns
         grouped = self._random.choice(columns if len(columns) > 1 else builder.dimensions)
@@ -177,14 +177,14 @@ class _StressMix:
         filters = list(map(builder.draw_filter, self._random.sample(others, self._random.randint(1, len(others)))))
         return self._build_query("key_filter", filters, group_by=[grouped])
 
-    def draw_excluded_keys(self) -> Query:
+    def draw_excluded_keys(self) -> BenchmarkQuery:
         """Exclude the frequent keys, so that the answer sums the shared error of many small ones."""
         builder = self._builder
         literals = ", ".join(map(format_literal, builder.draw_values(builder.first_key, 30)))
         filters = builder.draw_filters(group_by=[builder.first_key])[:2]
         return self._build_query("excluded_keys", [f"{builder.first_key} NOT IN ({literals})", *filters], group_by=[])
 
-    def draw_identifiers(self) -> Query:
+    def draw_identifiers(self) -> BenchmarkQuery:
         """Rank or select the values of a high-cardinality column that is not a group column."""
         builder, column = self._builder, self._random.choice(self._builder.identifiers)
         # Nearly unique values have no ranking, and their truth would have millions of groups.
@@ -193,26 +193,26 @@ class _StressMix:
         aggregates = builder.draw_aggregates(("count", "sum"))
         return builder.build_query("identifiers", builder.draw_time_range(), [], [column], aggregates, 20)
 
-    def draw_late_events(self) -> Query:
+    def draw_late_events(self) -> BenchmarkQuery:
         """Select the oldest event times, which in the freight data only late events have."""
         builder = self._builder
         end_us = np.quantile(builder.times_us, self._random.uniform(0.0001, 0.0003))
         scope = [f"{builder.time_column} < {format_timestamp(end_us)}"]
         return self._build_query("late_events", builder.draw_filters()[:1], scope=scope)
 
-    def _draw_key_query(self, query_class: str, candidates: Sequence[str | int]) -> Query:
+    def _draw_key_query(self, query_class: str, candidates: Sequence[str | int]) -> BenchmarkQuery:
         builder = self._builder
         keys = self._random.sample(candidates, min(20, len(candidates)))
         scope = [*builder.draw_time_range(), builder.format_membership(builder.first_key, keys)]
         return self._build_query(query_class, builder.draw_filters(), scope=scope, group_by=[builder.first_key])
 
-    def draw_rare_groups(self) -> Query:
+    def draw_rare_groups(self) -> BenchmarkQuery:
         return self._draw_key_query("rare_groups", self._rare_keys)
 
-    def draw_new_groups(self) -> Query:
+    def draw_new_groups(self) -> BenchmarkQuery:
         return self._draw_key_query("new_groups", self._new_keys)
 
-    def draw_pair_groups(self) -> Query:
+    def draw_pair_groups(self) -> BenchmarkQuery:
         builder = self._builder
         keys = list(dict.fromkeys(self._random.sample(builder.keys, 50)))
         scope = [*builder.draw_time_range(), builder.format_membership(builder.first_key, keys)]
@@ -220,33 +220,33 @@ class _StressMix:
         group_by = list(dict.fromkeys([builder.first_key, other_key]))
         return self._build_query("pair_groups", builder.draw_filters(), scope=scope, group_by=group_by)
 
-    def draw_time_only(self) -> Query:
+    def draw_time_only(self) -> BenchmarkQuery:
         builder = self._builder
         duration_us = max(1, builder.end_us - builder.start_us)
         scope = builder.draw_short_time_range(duration_us / 5000, duration_us / 2)
         return self._build_query("time_only", [], scope=scope, group_by=[])
 
-    def draw_short_range(self) -> Query:
+    def draw_short_range(self) -> BenchmarkQuery:
         scope = self._builder.draw_short_time_range(6 * MINUTE_US, 12 * HOUR_US)
         return self._build_query("short_range", self._builder.draw_filters(filter_count=1), scope=scope, group_by=[])
 
-    def draw_by_minute(self) -> Query:
+    def draw_by_minute(self) -> BenchmarkQuery:
         builder = self._builder
         scope, group_by = builder.draw_short_time_range(HOUR_US, 6 * HOUR_US), builder.format_time_bucket("minute")
         return self._build_query("by_minute", builder.draw_filters()[1:2], scope=scope, group_by=group_by)
 
-    def _draw_newest_rows(self, query_class: str, unit_us: int) -> Query:
+    def _draw_newest_rows(self, query_class: str, unit_us: int) -> BenchmarkQuery:
         builder = self._builder
         scope = builder.format_time_range(builder.end_us - self._random.uniform(2, 60) * unit_us, None)
         return self._build_query(query_class, builder.draw_filters()[:1], scope=scope)
 
-    def draw_last_seconds(self) -> Query:
+    def draw_last_seconds(self) -> BenchmarkQuery:
         return self._draw_newest_rows("last_seconds", SECOND_US)
 
-    def draw_last_minutes(self) -> Query:
+    def draw_last_minutes(self) -> BenchmarkQuery:
         return self._draw_newest_rows("last_minutes", MINUTE_US)
 
-    def draw_short_incident(self) -> Query:
+    def draw_short_incident(self) -> BenchmarkQuery:
         builder = self._builder
         incidents = sorted(builder.profile.incidents, key=lambda incident: incident.end_us - incident.start_us)
         incident = self._random.choice(incidents[: 1 + len(incidents) // 4])
@@ -258,7 +258,7 @@ class _StressMix:
         ]
         return self._build_query("short_incident", builder.draw_filters(), scope=scope, group_by=[builder.first_key])
 
-    def draw_top_winners(self) -> Query:
+    def draw_top_winners(self) -> BenchmarkQuery:
         """Top-10 over a short time range selects the groups whose estimates err upward."""
         builder = self._builder
         duration_us = max(1, builder.end_us - builder.start_us)
@@ -268,18 +268,18 @@ class _StressMix:
             "top_winners", scope, builder.draw_filters(), group_by, builder.draw_aggregates(), 10
         )
 
-    def _draw_other_aggregates(self, query_class: str, *templates: str) -> Query:
+    def _draw_other_aggregates(self, query_class: str, *templates: str) -> BenchmarkQuery:
         builder, column = self._builder, self._random.choice(self._builder.measures)
         aggregates = [Aggregate("other", template.format(column)) for template in templates]
         return builder.build_query(query_class, builder.draw_time_range(), builder.draw_filters()[:2], [], aggregates)
 
-    def draw_extremes(self) -> Query:
+    def draw_extremes(self) -> BenchmarkQuery:
         return self._draw_other_aggregates("extremes", "MIN({})", "MAX({})")
 
-    def draw_deviation(self) -> Query:
+    def draw_deviation(self) -> BenchmarkQuery:
         return self._draw_other_aggregates("deviation", "STDDEV({})")
 
-    def draw_percentile(self) -> Query:
+    def draw_percentile(self) -> BenchmarkQuery:
         fraction = self._random.choice((0.5, 0.9, 0.99))
         # DuckDB would round a percentile of decimals to their scale.
         template = f"percentile_cont({fraction}) WITHIN GROUP (ORDER BY {{}}::double precision)"

@@ -16,7 +16,7 @@ import pyarrow as pa
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.suite_cluster import score_on_cluster
 from draftmark.bench.suite_job import SuiteJob, SuiteSettings, score_offline
-from draftmark.bench.suite_report import Run, build_report, summarize_runs
+from draftmark.bench.suite_report import SuiteRun, build_report, summarize_runs
 from draftmark.bench.target import Target
 
 
@@ -28,7 +28,7 @@ def run_suite(
     process_count: int,
 ) -> dict[str, Any]:
     """Write each run's cells to `output_directory`, and return the report. A failed job does not stop the others."""
-    runs: dict[tuple[str, str], list[Run]] = {
+    runs: dict[tuple[str, str], list[SuiteRun]] = {
         (item.name, state.name): [] for item in datasets for state in settings.states
     }
     failed_jobs = []
@@ -49,7 +49,9 @@ def run_suite(
         return build_report(list(pool.map(summarize_runs, filter(None, runs.values()))), failed_jobs)
 
 
-def _run_job(dataset: DatasetSpec, settings: SuiteSettings, target: Target | None, output_directory: Path) -> list[Run]:
+def _run_job(
+    dataset: DatasetSpec, settings: SuiteSettings, target: Target | None, output_directory: Path
+) -> list[SuiteRun]:
     pa.set_cpu_count(settings.thread_count)
     start_s = time.monotonic()
     job, runs = SuiteJob(dataset, settings), []
@@ -59,7 +61,7 @@ def _run_job(dataset: DatasetSpec, settings: SuiteSettings, target: Target | Non
         result.write_cells(path)
         model_percent = 100 * model_bytes / (row_count * job.generator.schema.raw_row_bytes)
         query_ms = fmean([cost_ms for values in result.costs_ms.values() for cost_ms in values] or [0])
-        runs.append(Run(dataset, state, path, row_count, model_percent, query_ms, result.refusals))
+        runs.append(SuiteRun(dataset, state, path, row_count, model_percent, query_ms, result.refusals))
     peak_gb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6
     costs = f"{time.monotonic() - start_s:.0f} s, {time.process_time():.0f} s of CPU, {peak_gb:.1f} GB"
     print(f"{dataset.name}, seed {dataset.seed}: {costs}", file=sys.stderr)

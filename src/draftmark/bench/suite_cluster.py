@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from draftmark.bench.accuracy import CONFIDENCES, AccuracyResult
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.suite_job import MAX_STRATUM_SIZE, StateResult, SuiteJob
 from draftmark.bench.target import Target, fetch_table_sizes
 from draftmark.client import Client
@@ -28,7 +28,7 @@ _RETRY_INTERVAL_S = 2.0
 class _Response(NamedTuple):
     """The answers at CONFIDENCES, or the refusal, for the first `row_count` rows."""
 
-    query: Query
+    query: BenchmarkQuery
     answers: list[Answer] | DraftmarkError
     latency_ms: float
     row_count: int = 0
@@ -55,7 +55,7 @@ def score_on_cluster(job: SuiteJob, target: Target) -> Iterator[StateResult]:
             )
             cleanup.callback(writer.query, f"DROP TABLE {table_name}{suffix}")
             writer.insert(table_name + suffix, rows)
-        session = _Session(job, reader, writer)
+        session = _SuiteClients(job, reader, writer)
         responses = session.stream_rows(is_queried="streaming" in state_names)
         model_bytes = fetch_table_sizes(reader, table_name)["model_bytes"]
         if responses:
@@ -67,7 +67,7 @@ def score_on_cluster(job: SuiteJob, target: Target) -> Iterator[StateResult]:
                 yield StateResult("settled", session.score_responses(responses), model_bytes)
 
 
-class _Session:
+class _SuiteClients:
     """`reader` and `writer` are separate, since a client's queries wait for its own inserts."""
 
     def __init__(self, job: SuiteJob, reader: Client, writer: Client) -> None:
@@ -82,7 +82,7 @@ class _Session:
         stops = [row_count * (index + 1) // STEP_COUNT for index in range(STEP_COUNT)]
         parts = self._job.draw_queries(stops) if is_queried else [[] for _ in stops]
         responses: list[_Response] = []
-        pending: list[Query] = []
+        pending: list[BenchmarkQuery] = []
         self._insert_rows(range(stops[0]))
         with ThreadPoolExecutor(1) as pool:
             for (start, stop), queries in zip(pairwise(stops), parts, strict=False):
@@ -93,7 +93,7 @@ class _Session:
                 pending = self._resolve_row_counts(step_responses, start, responses)
         return responses + self.query_idle_table(pending + parts[-1])
 
-    def query_idle_table(self, queries: list[Query]) -> list[_Response]:
+    def query_idle_table(self, queries: list[BenchmarkQuery]) -> list[_Response]:
         responses: list[_Response] = []
         deadline_s = math.inf
         while time.monotonic() < deadline_s:
@@ -130,10 +130,10 @@ class _Session:
             batch = generator.generate_sql_batch(first_row, min(batch_row_count, rows.stop - first_row))
             self._batches.append(self._writer.insert(generator.schema.name, batch))
 
-    def _send_queries(self, queries: list[Query], min_watermark: str) -> list[_Response]:
+    def _send_queries(self, queries: list[BenchmarkQuery], min_watermark: str) -> list[_Response]:
         options = {"mode": "model", "min_watermark": min_watermark, "timeout_ms": _QUERY_TIMEOUT_MS}
 
-        def send_query(query: Query) -> _Response:
+        def send_query(query: BenchmarkQuery) -> _Response:
             start_s = time.perf_counter()
             try:
                 answers = [self._reader.query(query.sql, confidence=level, **options) for level in CONFIDENCES]
@@ -146,7 +146,7 @@ class _Session:
 
     def _resolve_row_counts(
         self, responses: list[_Response], refusal_row_count: int, resolved: list[_Response]
-    ) -> list[Query]:
+    ) -> list[BenchmarkQuery]:
         """Append the responses whose rows are known to `resolved`; return the queries that must be sent again."""
         pending = []
         for response in responses:

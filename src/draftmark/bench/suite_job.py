@@ -14,12 +14,12 @@ from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.own_queries import OWN_MIX, draw_own_queries, read_own_statements
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_builder import QueryBuilder
 from draftmark.bench.query_mix import iterate_queries
 from draftmark.bench.truth import load_truths
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 
 MAX_STRATUM_SIZE = 8
 
@@ -56,9 +56,9 @@ class SuiteJob:
         self._dataset = dataset
         self._builder = QueryBuilder(self.generator, dataset.seed)
 
-    def draw_queries(self, row_counts: list[int]) -> list[list[Query]]:
+    def draw_queries(self, row_counts: list[int]) -> list[list[BenchmarkQuery]]:
         """Divide the queries evenly among prefixes of the table. The last one also gets the fixed statements."""
-        parts: list[list[Query]] = [[] for _ in row_counts]
+        parts: list[list[BenchmarkQuery]] = [[] for _ in row_counts]
         for mix in self.settings.mixes:
             builder = self._builder.fork_builder(f"{self._dataset.seed} {mix}")
             queries = draw_own_queries(self._dataset.name, builder) if mix == OWN_MIX else iterate_queries(builder, mix)
@@ -71,7 +71,7 @@ class SuiteJob:
         class_names = self.settings.class_names
         return [[query for query in part if not class_names or query.query_class in class_names] for part in parts]
 
-    def load_truths(self, queries: list[Query], row_counts: list[int] | None = None) -> Iterator[pa.Table]:
+    def load_truths(self, queries: list[BenchmarkQuery], row_counts: list[int] | None = None) -> Iterator[pa.Table]:
         return load_truths(self.generator, queries, self.settings.thread_count, self.settings.truth_cache, row_counts)
 
 

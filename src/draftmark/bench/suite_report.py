@@ -33,7 +33,7 @@ _MAX_MESSAGE_LENGTH = 150
 _MAX_LISTED_MISS_COUNT = 20  # Of each run.
 
 
-class Run(NamedTuple):
+class SuiteRun(NamedTuple):
     """One table, seed and state. `query_ms` is the mean CPU time offline, and the mean latency on a cluster."""
 
     dataset: DatasetSpec
@@ -45,7 +45,7 @@ class Run(NamedTuple):
     refusals: Rows
 
 
-def summarize_runs(runs: Sequence[Run]) -> dict[str, Rows]:
+def summarize_runs(runs: Sequence[SuiteRun]) -> dict[str, Rows]:
     """Pool the seeds of one table and state, and return their rows of each section."""
     cells = pa.concat_tables(_read_cells(run.cells_path, index) for index, run in enumerate(runs))
     (pooled,), (groups,) = summarize_cells(cells), summarize_cells(cells, min_row_count=0)

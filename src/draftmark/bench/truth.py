@@ -13,7 +13,7 @@ import xxhash
 
 from draftmark.bench.disk_cache import CACHE_DIRECTORY, write_cached_table
 from draftmark.bench.generator import RowGenerator
-from draftmark.bench.query import Query, format_literal
+from draftmark.bench.query import BenchmarkQuery, format_literal
 
 DEFAULT_CACHE_DIRECTORY = CACHE_DIRECTORY / "truth"
 _CHUNK_RAW_BYTES = 2**31
@@ -28,7 +28,7 @@ def convert_to_floats(values: pa.ChunkedArray) -> np.ndarray:
     return values.cast(pa.float64(), safe=False).to_numpy()
 
 
-def normalize_truth(query: Query, statistics: pa.Table) -> pa.Table:
+def normalize_truth(query: BenchmarkQuery, statistics: pa.Table) -> pa.Table:
     """Convert a result of `query.truth_sql` from any engine to a `key` column and float64 statistics.
 
     NULL becomes 0 in a sum, and otherwise NaN.
@@ -54,7 +54,9 @@ def format_group_keys(key_columns: pa.Table) -> pa.ChunkedArray:
     return pc.binary_join_element_wise(*parts, "|")
 
 
-def compute_true_values(query: Query, index: int, truth: pa.Table) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+def compute_true_values(
+    query: BenchmarkQuery, index: int, truth: pa.Table
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return aggregate `index` of the values and of their magnitudes, and the cell sizes.
 
     A NULL row of `truth` is a group without rows. Its COUNT and SUM are 0, and its other aggregates are NaN.
@@ -106,7 +108,10 @@ def insert_rows(
 
 
 def compute_truths(
-    generator: RowGenerator, queries: Sequence[Query], thread_count: int, row_counts: Sequence[int] | None = None
+    generator: RowGenerator,
+    queries: Sequence[BenchmarkQuery],
+    thread_count: int,
+    row_counts: Sequence[int] | None = None,
 ) -> list[pa.Table]:
     """Return the normalized statistics of queries[i] over the first row_counts[i] rows, by default over all."""
     truths: dict[int, pa.Table] = {}
@@ -117,7 +122,7 @@ def compute_truths(
 
 def _run_truth_queries(
     generator: RowGenerator,
-    queries: Sequence[Query],
+    queries: Sequence[BenchmarkQuery],
     stops: Sequence[int],
     thread_count: int,
     store_truth: Callable[[int, pa.Table], None],
@@ -152,7 +157,7 @@ def _run_truth_queries(
 
 
 def list_truth_paths(
-    generator: RowGenerator, queries: Sequence[Query], cache_directory: Path, stops: Sequence[int]
+    generator: RowGenerator, queries: Sequence[BenchmarkQuery], cache_directory: Path, stops: Sequence[int]
 ) -> list[Path]:
     """Return the cache file of the statistics of queries[i] over the first stops[i] rows."""
     # Hashing sampled rows invalidates the cache when a generator's code changes.
@@ -167,7 +172,7 @@ def list_truth_paths(
 
 def load_truths(
     generator: RowGenerator,
-    queries: Sequence[Query],
+    queries: Sequence[BenchmarkQuery],
     thread_count: int,
     cache_directory: Path | None,
     row_counts: Sequence[int] | None = None,

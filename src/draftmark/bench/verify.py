@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from draftmark.bench.accuracy import CONFIDENCES, AccuracyResult
 from draftmark.bench.generator import RowGenerator
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.scoring import score_answer
 from draftmark.bench.summary import summarize_cells
 from draftmark.bench.target import fetch_table_sizes
@@ -18,7 +18,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 
 
 def verify_cluster(
-    client: Client, generator: RowGenerator, queries: Sequence[Query], thread_count: int, row_count: int
+    client: Client, generator: RowGenerator, queries: Sequence[BenchmarkQuery], thread_count: int, row_count: int
 ) -> dict[str, Any]:
     """Compare `exact` and `model` answers with the truth for the row indices [0, row_count). Ingest must be idle."""
     truths = compute_truths(generator, queries, thread_count, [row_count] * len(queries))
@@ -56,7 +56,7 @@ def verify_cluster(
     }
 
 
-def count_inexact_cells(query: Query, answer: pa.Table, truth: pa.Table) -> int:
+def count_inexact_cells(query: BenchmarkQuery, answer: pa.Table, truth: pa.Table) -> int:
     """Count the cells of an exact answer that are wrong, missing, or of a group without rows."""
     cells = score_answer(0, query, 1.0, answer, truth)
     is_wrong = ~pc.field("is_covered") | (pc.field("half_width") > 0) | pc.field("is_empty_group")

@@ -6,13 +6,13 @@ from importlib.resources import files
 import sqlglot
 from sqlglot import exp
 
-from draftmark.bench.query import Aggregate, Function, Query
+from draftmark.bench.query import Aggregate, BenchmarkQuery, Function
 
 _FUNCTIONS: dict[type, Function] = {exp.Count: "count", exp.Sum: "sum", exp.Avg: "avg"}
 _DIALECT = "duckdb"
 
 
-class WrittenQuery(Query, frozen=True):
+class WrittenQuery(BenchmarkQuery, frozen=True):
     """The product receives `statement` unchanged. Its truth omits HAVING, ORDER BY and LIMIT."""
 
     statement: str = ""
@@ -49,7 +49,7 @@ def parse_query(query_class: str, table: str, statement: str) -> WrittenQuery:
     )
 
 
-def read_queries(file_name: str, table: str) -> list[Query]:
+def read_queries(file_name: str, table: str) -> list[BenchmarkQuery]:
     """Parse a file of `statements/`. A comment names each statement, and {table} stands for the table name."""
     text = (files("draftmark.bench") / "statements" / file_name).read_text("utf-8").replace("{table}", table)
     return [parse_query(name, table, statement) for name, statement in re.findall(r"-- (\w+)\n([^;]+);", text)]

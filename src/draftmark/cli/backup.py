@@ -15,12 +15,12 @@ from draftmark.backup.export import BackupWriter
 from draftmark.backup.index import BackupIndex
 from draftmark.backup.restore import BackupRestorer, open_backup
 from draftmark.backup.retries import ReportProgress
+from draftmark.catalog.ticks import format_watermark
 from draftmark.cli.options import DIRECTORY, add_connection_options
 from draftmark.cli.terminal import escape_unprintable
 from draftmark.cluster.admin import open_admin_context
-from draftmark.config import ProcessConfig
+from draftmark.process.config import ProcessConfig
 from draftmark.storage.backup_location import BackupLocation
-from draftmark.ticks import format_watermark
 
 _DIRECTORY_OPTION = click.option("--directory", type=DIRECTORY, help="The directory of a local cluster.")
 

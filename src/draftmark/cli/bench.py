@@ -13,7 +13,7 @@ from draftmark.bench.generator import RowGenerator
 from draftmark.bench.ingest import FORMATS, IngestPlan, run_ingest
 from draftmark.bench.load import LoadPlan, run_load
 from draftmark.bench.offline_models import ModelState, StateName, build_models
-from draftmark.bench.query import Query
+from draftmark.bench.query import BenchmarkQuery
 from draftmark.bench.query_mix import QUERY_MIXES, generate_queries
 from draftmark.bench.target import Target, fetch_table_sizes
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
@@ -39,7 +39,7 @@ def bench() -> None:
 bench.add_command(measure_suite)
 
 
-def _generate_mixes(generator: RowGenerator, mixes: tuple[str, ...], query_count: int) -> list[Query]:
+def _generate_mixes(generator: RowGenerator, mixes: tuple[str, ...], query_count: int) -> list[BenchmarkQuery]:
     return [query for mix in mixes for query in generate_queries(generator, mix, query_count, generator.seed)]
 
 

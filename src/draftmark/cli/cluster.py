@@ -14,18 +14,18 @@ import msgspec
 from rich.console import Console
 from rich.table import Table
 
+from draftmark.catalog.ticks import parse_watermark
 from draftmark.cli.options import DIRECTORY, Command, add_connection_options
 from draftmark.cluster import admin, local, rebuild, shard_recovery, upgrade
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.status import ClusterStatus, collect_local_status, collect_status
-from draftmark.config import CoordinatorKind, ProcessConfig
+from draftmark.concurrency.cores import count_usable_cores
 from draftmark.coordinator.context import ProcessContext
-from draftmark.cores import count_usable_cores
-from draftmark.formats import FORMAT_VERSION
+from draftmark.process.config import CoordinatorKind, ProcessConfig
+from draftmark.process.formats import FORMAT_VERSION
 from draftmark.replication import lost_keys
-from draftmark.ticks import parse_watermark
 
 ResultT = TypeVar("ResultT")
 

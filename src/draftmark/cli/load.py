@@ -14,6 +14,7 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.cli.connection import pass_client
 from draftmark.cli.load_inputs import (
     ValidatedFile,
@@ -36,7 +37,6 @@ from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import DELIMITERS, Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 from draftmark.ingest.insert_result import InsertResult
-from draftmark.schema import Column, TableSchema
 
 _VISIBILITY_TIMEOUT_S = 300
 _QUERY_TIMEOUT_MS = 30_000

@@ -14,6 +14,7 @@ import click
 import pyarrow as pa
 from rich.progress import Progress
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.cli.terminal import escape_unprintable
 from draftmark.client.batching import RowFingerprint
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -24,7 +25,6 @@ from draftmark.ingest.decoding.names import are_names_alike
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.paths import list_files, parse_partitions, refuse_table_formats
 from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
-from draftmark.schema import TableSchema
 
 _ADVICE = {
     ErrorCode.UNKNOWN_COLUMN: "; add it to the table, or pass --exclude-column",

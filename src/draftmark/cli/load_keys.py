@@ -6,6 +6,7 @@ from collections import Counter
 import msgspec
 import xxhash
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.cli.load_inputs import ValidatedFile, name_file_in_errors
 from draftmark.cli.load_overlap import refuse_stored_rows
 from draftmark.client import Client
@@ -14,7 +15,6 @@ from draftmark.ingest.decoding.files import PartitionValues
 from draftmark.ingest.decoding.names import spell_name
 from draftmark.ingest.decoding.paths import parse_partitions
 from draftmark.ingest.keys import FINGERPRINT_SEPARATOR, PERMANENT_KEY_PREFIX
-from draftmark.schema import TableSchema
 
 _OTHER_CHOICE_CAUSE = "its contents are stored with another choice of the NAME=VALUE directories as columns"
 _RESPELLED_CAUSE = (

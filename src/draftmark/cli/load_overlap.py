@@ -10,14 +10,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.column_values import decode_values, encode_values
+from draftmark.catalog.schema import TableSchema
 from draftmark.cli.load_inputs import ValidatedFile, find_partition_columns, quote_identifier
 from draftmark.client import Client
 from draftmark.client.batching import cut_parts
-from draftmark.column_types import ColumnType
-from draftmark.column_values import decode_values, encode_values
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.hashing import hash_values
-from draftmark.schema import TableSchema
 
 _FIRST_TYPE_NAMES = ("TIMESTAMP", "TIMESTAMPTZ", "TEXT", "BIGINT", "DOUBLE PRECISION")  # Those of version 0.2.0.
 _MAX_COMPARED_COLUMN_COUNT = 16  # The limit of GROUP BY.

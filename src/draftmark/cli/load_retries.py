@@ -6,6 +6,7 @@ from itertools import chain
 
 from rich.progress import Progress
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.cli.load_inputs import ValidatedFile, validate_file
 from draftmark.cli.load_keys import derive_file_key
 from draftmark.client import Client
@@ -15,7 +16,6 @@ from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.names import are_names_alike
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.keys import FINGERPRINT_SEPARATOR
-from draftmark.schema import TableSchema
 
 
 class FileLoader:

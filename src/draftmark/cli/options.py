@@ -10,9 +10,9 @@ import click
 
 from draftmark.cluster.credentials import get_tls_config, read_secret_file
 from draftmark.cluster.directory import ClusterDirectory
-from draftmark.config import CoordinatorConfig, ProcessConfig, TlsConfig
+from draftmark.process.config import CoordinatorConfig, ProcessConfig, TlsConfig
+from draftmark.process.tls import create_client_context
 from draftmark.rpc import parse_address
-from draftmark.tls import create_client_context
 
 Command = Callable[..., None]
 

@@ -18,8 +18,8 @@ from draftmark.cluster.credentials import read_secret_file
 from draftmark.cluster.local import MAX_NODE_COUNT
 from draftmark.cluster.runtime import SERVER_ENVIRONMENT, ServerConfig
 from draftmark.cluster.supervisor import run_servers
-from draftmark.config import MAX_GATEWAY_COUNT, GatewayConfig, NodeConfig, ProcessConfig
-from draftmark.tls import is_loopback
+from draftmark.process.config import MAX_GATEWAY_COUNT, GatewayConfig, NodeConfig, ProcessConfig
+from draftmark.process.tls import is_loopback
 
 _PORT = click.IntRange(1, 65535)
 

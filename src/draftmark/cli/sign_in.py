@@ -10,8 +10,8 @@ from urllib.parse import urlsplit
 import click
 
 from draftmark.cli.options import EXISTING_FILE, Command
-from draftmark.config import LdapConfig, OidcConfig
-from draftmark.tls import is_protected_url
+from draftmark.process.config import LdapConfig, OidcConfig
+from draftmark.process.tls import is_protected_url
 
 _SECONDS = click.FloatRange(0, 1e9)
 _OPTIONS = (

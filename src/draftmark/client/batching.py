@@ -11,11 +11,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.decoding.limits import MAX_DECODED_BYTES
 from draftmark.ingest.decoding.texts import convert_texts
 from draftmark.ingest.keys import split_fingerprint
-from draftmark.schema import TableSchema
 
 MAX_PART_BYTES = 16 << 20
 MAX_PART_ROW_COUNT = 1_000_000

@@ -16,7 +16,8 @@ from urllib.parse import quote, urlencode
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream_bytes
+from draftmark.arrays.arrow_streams import encode_stream_bytes
+from draftmark.catalog.schema import TableSchema
 from draftmark.client.answer import Answer, decode_answer
 from draftmark.client.batching import (
     MAX_PART_BYTES,
@@ -36,7 +37,6 @@ from draftmark.ingest.decoding.sequence import convert_blocks
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.keys import MAX_LOOKUP_KEY_COUNT, check_idempotency_key
 from draftmark.ingest.streams import PositionChange, StreamPosition
-from draftmark.schema import TableSchema
 from draftmark.sql.parsing.comments import blank_comments
 
 DEFAULT_PARALLELISM = 4

@@ -9,9 +9,9 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.client.batching import can_have_narrow_parts, is_wide_table
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import TableSchema
 
 MISMATCH_CODES = (
     ErrorCode.UNKNOWN_COLUMN,

@@ -7,10 +7,10 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import msgspec
 
-from draftmark.config import ProcessConfig
+from draftmark.concurrency.tasks import cancel_tasks, gather_bounded, wait_for_result
 from draftmark.controller.health import count_dependent_files
 from draftmark.controller.space_budget import SpaceBudget
-from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Fence
+from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, CoordinatorFence
 from draftmark.coordinator.context import ProcessContext, connect_coordinator, open_context, ping_node
 from draftmark.coordinator.incarnations import IncarnationEndedError, confirm_mismatches, needs_upgrade
 from draftmark.coordinator.records import (
@@ -23,9 +23,9 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import ProcessConfig
 from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT, describe_unplaced_shards, survey_nodes
-from draftmark.tasks import cancel_tasks, gather_bounded, wait_for_result
 
 _PING_TIMEOUT_S = 2.0
 _SURVEY_INTERVAL_S = 2.0
@@ -57,7 +57,7 @@ async def open_admin_context(
         yield context
 
 
-async def _read_fence(coordinator: Coordinator) -> Fence | None:
+async def _read_fence(coordinator: Coordinator) -> CoordinatorFence | None:
     """Return None if the coordinator holds no cluster yet."""
     while True:
         with suppress(DraftmarkError):
@@ -67,11 +67,11 @@ async def _read_fence(coordinator: Coordinator) -> Fence | None:
     if entry is not None and needs_upgrade(entry.value):
         message = "the cluster last ran an earlier version of Draftmark; start its nodes with this version first"
         raise DraftmarkError(ErrorCode.UNSUPPORTED, message)
-    return Fence(entry.value) if entry else None
+    return CoordinatorFence(entry.value) if entry else None
 
 
 @asynccontextmanager
-async def _cancel_on_mismatch(coordinator: Coordinator, fence: Fence) -> AsyncIterator[None]:
+async def _cancel_on_mismatch(coordinator: Coordinator, fence: CoordinatorFence) -> AsyncIterator[None]:
     failure: Exception | None = None
 
     async def watch_fence() -> None:

@@ -12,8 +12,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from draftmark.cluster.credentials import get_tls_config, write_private_file
-from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import TlsConfig
 
 _VALIDITY = timedelta(days=3650)
 _CA_NAME = "Draftmark cluster CA"

@@ -5,8 +5,8 @@ import secrets
 import tempfile
 from pathlib import Path
 
-from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import TlsConfig
 
 MIN_SECRET_LENGTH = 16
 

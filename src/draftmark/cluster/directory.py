@@ -10,8 +10,8 @@ from typing import Literal, TypeVar
 import msgspec
 
 from draftmark.cluster.credentials import get_tls_config, read_secret_file, write_private_file
-from draftmark.config import CoordinatorConfig, CoordinatorKind, GatewayConfig, NodeConfig, ProcessConfig
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import CoordinatorConfig, CoordinatorKind, GatewayConfig, NodeConfig, ProcessConfig
 
 FileT = TypeVar("FileT")
 

@@ -21,8 +21,8 @@ from numba.core import event
 from numba.core.dispatcher import Dispatcher
 
 from draftmark.cluster.kernel_signatures import Signature, SignatureTable, read_signatures
-from draftmark.cores import count_usable_cores
-from draftmark.kernel_cache import find_cache_directory
+from draftmark.concurrency.cores import count_usable_cores
+from draftmark.process.kernel_cache import find_cache_directory
 
 _WARMUP_FUNCTIONS = (
     "draftmark.model.warmup:compile_model_kernels",

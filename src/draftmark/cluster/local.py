@@ -22,13 +22,13 @@ from draftmark.cluster.processes import (
 )
 from draftmark.cluster.rebuild import require_empty_coordinator
 from draftmark.cluster.status import fetch_gateway_status
-from draftmark.config import MAX_GATEWAY_COUNT, CoordinatorKind
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import ClusterSettings
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMATS, MIN_FORMAT_VERSION
 from draftmark.node.data_directory import DataDirectory
+from draftmark.process.config import MAX_GATEWAY_COUNT, CoordinatorKind
+from draftmark.process.formats import FORMATS, MIN_FORMAT_VERSION
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import survey_nodes
 

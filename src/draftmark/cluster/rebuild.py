@@ -10,6 +10,9 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import format_watermark
+from draftmark.concurrency.tasks import gather_bounded
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord
 from draftmark.controller.view import RECOVERY_VIEW_KEY, VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator import records
@@ -18,7 +21,7 @@ from draftmark.coordinator.base import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_KEY_COUNT,
     Coordinator,
-    Entry,
+    VersionedValue,
     delete_keys,
 )
 from draftmark.coordinator.context import ProcessContext
@@ -36,14 +39,11 @@ from draftmark.coordinator.inventory import (
 from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, ShardRecord, decode_record, encode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX, STREAMS_PREFIX, get_retired_key
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION
+from draftmark.process.formats import FORMAT_VERSION
 from draftmark.replication.earlier_overrides import plan_earlier_overrides
 from draftmark.replication.quorum import has_write_quorum
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.rpc import Empty
-from draftmark.schema import TableSchema
-from draftmark.tasks import gather_bounded
-from draftmark.ticks import format_watermark
 
 _CALL_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.5
@@ -129,14 +129,14 @@ async def rebuild_coordinator(
     upgrade = plan_upgrade(plan.values[INCARNATION_KEY], plan.values.get(records.SETTINGS_KEY))
     if parse_format_version(collector.copy[INCARNATION_KEY].value) == 1:
         upgrade[records.UNCOPIED_KEYS_KEY] = encode_record(0)
-    entries = {key: Entry(value, 0) for key, value in plan.values.items()}  # Their revisions are lost.
+    entries = {key: VersionedValue(value, 0) for key, value in plan.values.items()}  # Their revisions are lost.
     upgrade |= plan_earlier_overrides(entries | {INCARNATION_KEY: collector.copy[INCARNATION_KEY]})
     await _write_values(context.coordinator, plan.values | upgrade)
     return plan
 
 
 def _resolve_min_tick(
-    min_tick: MinTick | None, copy: Mapping[str, Entry], values: Mapping[str, bytes], subject: str
+    min_tick: MinTick | None, copy: Mapping[str, VersionedValue], values: Mapping[str, bytes], subject: str
 ) -> int:
     """Return a bound on the watermarks of the missing nodes that `subject` names. Only the operator can know it."""
     if isinstance(min_tick, int):
@@ -191,7 +191,7 @@ def _describe_records(values: Mapping[str, bytes]) -> list[str]:
     return lines
 
 
-def _is_recent(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> bool:
+def _is_recent(copy: Mapping[str, VersionedValue], inventories: Collection[NodeInventory]) -> bool:
     tick = decode_record(copy[records.TICK_KEY].value, int) if records.TICK_KEY in copy else 0
     return max(each.max_tick for each in inventories) - tick <= _MAX_COPY_AGE_S * 1e6
 
@@ -201,7 +201,7 @@ def format_node_ids(node_ids: list[str]) -> str:
     return ", ".join(node_ids[:_MAX_LISTED_NODE_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
-def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInventory]) -> RebuildPlan:
+def plan_rebuild(copy: Mapping[str, VersionedValue], inventories: Mapping[str, NodeInventory]) -> RebuildPlan:
     """Restore every key of the newest `copy`, except those that the nodes know better or that belong to a term."""
     values, incarnation = _merge_entries(copy, inventories.values())
     values[INCARNATION_KEY] = incarnation
@@ -252,7 +252,9 @@ def _mark_tables_outdated(values: dict[str, bytes]) -> None:
         values[get_retired_key(schema.table_id)] = encode_record(retire_lost_maps(values, schema.table_id, shard_ids))
 
 
-def _merge_entries(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> tuple[dict[str, bytes], bytes]:
+def _merge_entries(
+    copy: Mapping[str, VersionedValue], inventories: Collection[NodeInventory]
+) -> tuple[dict[str, bytes], bytes]:
     """Return the newest value of each key, and the next incarnation."""
     sources = [(copy[INCARNATION_KEY].value, copy)]
     sources += [(own.incarnation, own.entries) for each in inventories if (own := each.shard_records)]
@@ -300,7 +302,7 @@ def _decode_records(values: Mapping[str, bytes], prefix: str, record_type: type[
     return [decode_record(value, record_type) for key, value in values.items() if key.startswith(prefix)]
 
 
-def correct_copy(copies: Sequence[dict[str, Entry]]) -> dict[str, Entry]:
+def correct_copy(copies: Sequence[dict[str, VersionedValue]]) -> dict[str, VersionedValue]:
     """Return the first copy, with the values on which most copies agree. Format version 1 has no checksums."""
     corrected = {}
     for key, (_, revision) in copies[0].items():
@@ -312,13 +314,13 @@ def correct_copy(copies: Sequence[dict[str, Entry]]) -> dict[str, Entry]:
 class _InventoryCollector:
     def __init__(self, context: ProcessContext) -> None:
         self.inventories: dict[str, NodeInventory] = {}
-        self.copy: dict[str, Entry] = {}
+        self.copy: dict[str, VersionedValue] = {}
         self.copy_node_id = ""
         self.has_copy_checksum = False
         self._context = context
         # The rebuild count and revision of each copy, and its node's id and address.
         self._holders: list[tuple[int, int, str, str]] = []
-        self._copies: dict[str, dict[str, Entry]] = {}  # By address.
+        self._copies: dict[str, dict[str, VersionedValue]] = {}  # By address.
 
     async def collect_inventories(self) -> bool:
         """Ask the waiting nodes that have not answered yet, and return whether any did."""
@@ -343,7 +345,7 @@ class _InventoryCollector:
             self.has_copy_checksum = self.inventories[self.copy_node_id].has_copy_checksum
         return any(node.node_id in self.inventories for node in nodes)
 
-    async def _fetch_copy(self, address: str) -> dict[str, Entry]:
+    async def _fetch_copy(self, address: str) -> dict[str, VersionedValue]:
         if address not in self._copies:
             copy = self._copies[address] = {}
             while page := await self._context.rpc_client.call(address, READ_COPY, len(copy), _CALL_TIMEOUT_S):

@@ -18,10 +18,10 @@ from typing import NoReturn
 import pyarrow as pa
 import uvloop
 
-from draftmark.config import GatewayConfig, NodeConfig
 from draftmark.coordinator.incarnations import IncarnationEndedError
-from draftmark.logs import configure_logging
-from draftmark.tls import reload_certificates
+from draftmark.process.config import GatewayConfig, NodeConfig
+from draftmark.process.logs import configure_logging
+from draftmark.process.tls import reload_certificates
 
 logger = logging.getLogger(__name__)
 

@@ -1,5 +1,6 @@
 """`draftmark cluster recover-shard`: compares a shard's copies, and refuses an override that would lose too much."""
 
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.deletions import read_tombstones
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord
@@ -8,7 +9,6 @@ from draftmark.node.registration import probe_registered_process
 from draftmark.replication.methods import DESCRIBE_COPY, INSPECT_COPY, CopyContents, ShardCopy
 from draftmark.replication.override import force_recovery, list_sources
 from draftmark.replication.quorum import has_recovery_quorum, has_write_quorum
-from draftmark.tasks import gather_or_cancel
 
 _CALL_TIMEOUT_S = 5.0
 _INSPECTION_TIMEOUT_S = 120.0

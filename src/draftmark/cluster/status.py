@@ -9,18 +9,18 @@ import aiohttp
 import msgspec
 import psutil
 
+from draftmark.catalog.ticks import format_watermark
 from draftmark.cluster import admin
 from draftmark.cluster.directory import ClusterDirectory, read_cluster_file
-from draftmark.config import ProcessConfig
+from draftmark.concurrency.tasks import wait_for_result
 from draftmark.controller.cadence import IDLE_INTERVAL_S
 from draftmark.controller.health import assess_training, list_under_replicated_shards, read_published_manifest
 from draftmark.controller.membership import is_move_in_progress
-from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
+from draftmark.controller.view import VIEW_KEY, TableView, ViewManifest, ViewRecord, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
+from draftmark.process.config import ProcessConfig
 from draftmark.replication.survey import Problem, describe_training, survey_nodes
-from draftmark.tasks import wait_for_result
-from draftmark.ticks import format_watermark
 
 _GATEWAY_TIMEOUT_S = 10.0
 _MANIFEST_TIMEOUT_S = 5.0
@@ -129,11 +129,11 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
     )
 
 
-async def _inspect_view(context: ProcessContext) -> tuple[Manifest, list[Problem]]:
+async def _inspect_view(context: ProcessContext) -> tuple[ViewManifest, list[Problem]]:
     try:
         manifest = await wait_for_result(read_published_manifest(context), _MANIFEST_TIMEOUT_S)
     except (DraftmarkError, TimeoutError):
-        return Manifest(), [
+        return ViewManifest(), [
             Problem("unreadable_view", "coordinator", "no node serves the manifest of the published view")
         ]
     problems = [

@@ -21,10 +21,10 @@ from draftmark.cluster.runtime import (
     run_configured_server,
     run_server,
 )
-from draftmark.config import NodeConfig
 from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.coordinator.relay import serve_relay
-from draftmark.logs import configure_logging
+from draftmark.process.config import NodeConfig
+from draftmark.process.logs import configure_logging
 from draftmark.rpc import format_address
 
 logger = logging.getLogger(__name__)

@@ -1,4 +1,4 @@
-"""`draftmark cluster finalize-upgrade`: ends a rolling upgrade. See draftmark/formats.py."""
+"""`draftmark cluster finalize-upgrade`: ends a rolling upgrade. See draftmark/process/formats.py."""
 
 from draftmark.cluster.rebuild import format_node_ids
 from draftmark.controller.model_messages import LIST_EARLIER_GATEWAYS
@@ -7,7 +7,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.incarnations import plan_version_change
 from draftmark.coordinator.records import LAST_REGISTRATION_KEY, SETTINGS_KEY
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION
+from draftmark.process.formats import FORMAT_VERSION
 
 _TIMEOUT_S = 15.0
 

@@ -6,16 +6,16 @@ from collections.abc import Collection, Mapping
 
 import zstandard
 
-from draftmark.coordinator.base import Coordinator, Entry, delete_keys
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_or_cancel
+from draftmark.coordinator.base import Coordinator, VersionedValue, delete_keys
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.table_records import DELETIONS_PREFIX, get_deletion_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import survey_nodes
-from draftmark.schema import TableSchema
 from draftmark.storage.commands import AddTombstone, Applied, decode_entry, decode_results, encode_entry
-from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +27,7 @@ _ARCHIVE_SUFFIX = "/archive"  # Of the key with a table's earlier records, as on
 _WRITE_TIMEOUT_S = 10.0
 
 
-async def read_deletion_record(coordinator: Coordinator, table_id: str, number: int) -> Entry | None:
+async def read_deletion_record(coordinator: Coordinator, table_id: str, number: int) -> VersionedValue | None:
     """`number` is among the last MAX_DELETION_RECORD_COUNT, for which format version 1 had a ring of keys."""
     entry = await coordinator.read_entry(get_deletion_key(table_id, number))
     return entry or await coordinator.read_entry(get_deletion_key(table_id, number % MAX_DELETION_RECORD_COUNT))
@@ -39,7 +39,7 @@ async def read_tombstones(coordinator: Coordinator) -> list[AddTombstone]:
     return sorted((each for tombstones in records.values() for each in tombstones), key=lambda each: each.number)
 
 
-def _decode_records(entries: Mapping[str, Entry]) -> dict[str, list[AddTombstone]]:
+def _decode_records(entries: Mapping[str, VersionedValue]) -> dict[str, list[AddTombstone]]:
     return {
         key: [
             command

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.model_messages import BuildModelRequest
 from draftmark.controller.remote_tasks import build_remote_model, create_model_record
 from draftmark.controller.view import ModelKind, ModelRecord, TableView
@@ -19,7 +20,6 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_transfer import SuspectNodes, order_holders
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 

@@ -6,19 +6,19 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Collection, Sequence
 
+from draftmark.catalog.replaced_rows import list_stored_schemas
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.model_budget import compute_table_limits
 from draftmark.controller.model_messages import BuildDelta, BuildModelRequest
-from draftmark.controller.view import Cut, Manifest, RowRange, TableView
+from draftmark.controller.view import Cut, RowRange, TableView, ViewManifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, WRITE, CloseTickRequest, WriteRequest
-from draftmark.replaced_rows import list_stored_schemas
+from draftmark.process.stage_timer import StageTimer
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
-from draftmark.stage_timer import StageTimer
 from draftmark.storage.commands import CloseTick, DropRows, encode_entry
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +58,7 @@ class DeltaCollector:
         await cancel_tasks(self._probes.values())
 
     async def collect_deltas(
-        self, manifest: Manifest, start: Cut, tick: int, shard_ids: Collection[int]
+        self, manifest: ViewManifest, start: Cut, tick: int, shard_ids: Collection[int]
     ) -> tuple[Cut, list[dict[str, DeltaJob]]]:
         """Return how far each shard is now covered, and each scheduler's jobs for the new rows, by table id."""
         lag_deadline_s, timer = time.monotonic() + LAG_TIMEOUT_S, StageTimer(logger, "tick")
@@ -106,7 +106,7 @@ class DeltaCollector:
         return {shard_id: counts for shard_id, counts in zip(calls, results, strict=True) if counts is not None}
 
     def _list_deltas(
-        self, manifest: Manifest, version_index: int, start: Cut, end: Cut, row_counts: RowCounts
+        self, manifest: ViewManifest, version_index: int, start: Cut, end: Cut, row_counts: RowCounts
     ) -> list[BuildModelRequest]:
         counts_by_table: dict[str, dict[int, int]] = defaultdict(dict)
         for shard_id, table_counts in row_counts.items():

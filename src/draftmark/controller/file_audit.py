@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection
 
 import msgspec
 
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
@@ -21,7 +22,6 @@ from draftmark.storage.model_transfer import (
     RetainRequest,
     get_node_address,
 )
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 

@@ -9,14 +9,14 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from draftmark.catalog.replaced_rows import get_keyed_table_id, is_replaced_table
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
 from draftmark.controller.row_changes import RowChange
 from draftmark.controller.view import AppliedDeletions, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
-from draftmark.replaced_rows import get_keyed_table_id, is_replaced_table
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
 
 MAX_REPLACED_SHARE = 0.25  # Of the modeled rows. Folds then fit at most four rows again for each replaced one.
 MIN_FOLD_INTERVAL_US = 60_000_000

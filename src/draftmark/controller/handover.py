@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from draftmark.concurrency.tasks import gather_bounded, gather_or_cancel
 from draftmark.controller.election import Resignation, select_candidates
 from draftmark.controller.liveness import PING_TIMEOUT_S, LivenessMonitor
 from draftmark.controller.view import VIEW_KEY
@@ -18,7 +19,6 @@ from draftmark.errors import DraftmarkError
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import get_node_address
-from draftmark.tasks import gather_bounded, gather_or_cancel
 
 CHECK_INTERVAL_S = 1.0
 COMPARISON_INTERVAL_S = 5.0

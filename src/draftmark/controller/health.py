@@ -2,7 +2,15 @@
 
 from typing import Literal
 
-from draftmark.controller.view import VIEW_KEY, Manifest, ModelKind, TableView, ViewRecord, decode_manifest, decode_view
+from draftmark.controller.view import (
+    VIEW_KEY,
+    ModelKind,
+    TableView,
+    ViewManifest,
+    ViewRecord,
+    decode_manifest,
+    decode_view,
+)
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.copies import can_copy_after_stop
 from draftmark.coordinator.topology import Topology
@@ -41,7 +49,7 @@ def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
     return "ok", None
 
 
-def list_under_replicated_shards(survey: Survey, topology: Topology, manifest: Manifest) -> list[int]:
+def list_under_replicated_shards(survey: Survey, topology: Topology, manifest: ViewManifest) -> list[int]:
     """A model can cover the rows of any shard, so all count while a model file has a single copy and could have two.
 
     All count too while nodes are down, and one more stop would leave too few to copy the coordinator's records.
@@ -56,11 +64,11 @@ def list_under_replicated_shards(survey: Survey, topology: Topology, manifest: M
     return survey.list_under_replicated_shards(topology)
 
 
-async def fetch_manifest(context: ProcessContext, view: ViewRecord) -> Manifest:
+async def fetch_manifest(context: ProcessContext, view: ViewRecord) -> ViewManifest:
     return decode_manifest(await FileDownload(context, view.manifest).fetch_content())
 
 
-async def read_published_manifest(context: ProcessContext) -> Manifest:
+async def read_published_manifest(context: ProcessContext) -> ViewManifest:
     return (await _read_view(context))[0]
 
 
@@ -72,10 +80,10 @@ async def count_dependent_files(context: ProcessContext, node_id: str) -> int:
     return sum(node_id in file.holders and len(active_ids & set(file.holders)) < required_count for file in files)
 
 
-async def _read_view(context: ProcessContext) -> tuple[Manifest, list[FileReference]]:
+async def _read_view(context: ProcessContext) -> tuple[ViewManifest, list[FileReference]]:
     entry = await context.coordinator.read_entry(VIEW_KEY)
     if entry is None:
-        return Manifest(), []
+        return ViewManifest(), []
     view = decode_view(entry.value, ViewRecord)
     manifest = await fetch_manifest(context, view)
     return manifest, [view.manifest, *manifest.iterate_files()]

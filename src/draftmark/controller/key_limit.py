@@ -12,9 +12,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from datasketches import hll_sketch, hll_union
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.view import Coarsening, TableView
 from draftmark.ingest.hashing import hash_values
-from draftmark.schema import TableSchema
 
 MAX_DEFAULT_KEY_COUNT = 8_000_000
 _HOST_BYTES_PER_KEY = 1500

@@ -7,12 +7,12 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.controller.model_messages import ControlDemand
 from draftmark.controller.view import ControlRecord, TableView
 from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, LearnedSet
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import TableSchema
-from draftmark.storage_types import StorageType
 
 MIN_WIDE_ANSWER_COUNT = 5  # Of one user, after which a control is learned.
 MAX_MEASURE_COUNT, MAX_SET_COUNT = 8, 6

@@ -11,6 +11,7 @@ import time
 
 import msgspec
 
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.election import Term
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.replica_placement import ReplicaPlanner, compute_shard_count
@@ -22,7 +23,6 @@ from draftmark.errors import DraftmarkError
 from draftmark.replication.methods import NodeReport
 from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.replication.survey import Survey, survey_nodes
-from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 

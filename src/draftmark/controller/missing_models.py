@@ -9,14 +9,14 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller import training_policy
 from draftmark.controller.model_messages import FIND_TIME_LIMITS
 from draftmark.controller.recovery import count_rows, query_shards
 from draftmark.controller.view import Cut, ModelRecord, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.schema import TableSchema
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 

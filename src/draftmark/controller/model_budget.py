@@ -2,14 +2,16 @@
 
 from collections.abc import Mapping
 
-from draftmark.controller.view import Manifest
+from draftmark.catalog.schema import TableSchema
+from draftmark.controller.view import ViewManifest
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import TableSchema
 
 FILE_SHARE = 1 / 8  # Of the budget. A gateway holds the decoded files, which are about this much larger.
 
 
-def compute_table_limits(budget_bytes: int, schemas: Mapping[str, TableSchema], manifest: Manifest) -> dict[str, int]:
+def compute_table_limits(
+    budget_bytes: int, schemas: Mapping[str, TableSchema], manifest: ViewManifest
+) -> dict[str, int]:
     """Return by table id the most bytes of all model files, for the tables whose default sizes do not fit.
 
     Sampling rates follow these limits, and must not depend on a random draw. So the files' actual sizes are not used.

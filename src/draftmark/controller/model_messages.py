@@ -9,11 +9,11 @@ from enum import StrEnum
 
 import msgspec
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.view import RowRange
-from draftmark.formats import FORMAT_VERSION
 from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, add_learned_columns, list_measures
+from draftmark.process.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, Method
-from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
 MIN_LARGE_VALUE_COUNT = 500_000

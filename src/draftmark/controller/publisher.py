@@ -8,6 +8,9 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
+from draftmark.catalog.replaced_rows import list_stored_schemas
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import Signal, cancel_tasks, gather_or_cancel
 from draftmark.controller.cadence import Cadence, GatewayTracker
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock, TickGap
 from draftmark.controller.deletions import deliver_tombstones
@@ -30,9 +33,9 @@ from draftmark.controller.view import (
     RECOVERY_VIEW_KEY,
     VIEW_KEY,
     Cut,
-    Manifest,
     ModelRecord,
     TableView,
+    ViewManifest,
     ViewRecord,
     decode_manifest,
     decode_view,
@@ -42,15 +45,12 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.replaced_rows import list_stored_schemas
+from draftmark.process.stage_timer import StageTimer
 from draftmark.replication.client import ShardClient
 from draftmark.replication.quorum import has_write_quorum
 from draftmark.rpc import Empty
-from draftmark.schema import TableSchema
-from draftmark.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
-from draftmark.tasks import Signal, cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -88,15 +88,17 @@ class Publisher:
         self._staging_changed = Signal()
         self._manifest_changed = Signal()
         self._tick = 0
-        self._manifest = Manifest()
-        self._staged: tuple[Manifest, FileReference] | None = None
-        self._published: tuple[Manifest, FileReference] | None = None
-        self._copied: tuple[Manifest, FileReference] | None = None  # A rebuilt coordinator would continue from it.
+        self._manifest = ViewManifest()
+        self._staged: tuple[ViewManifest, FileReference] | None = None
+        self._published: tuple[ViewManifest, FileReference] | None = None
+        self._copied: tuple[ViewManifest, FileReference] | None = None  # A rebuilt coordinator would continue from it.
         self._published_tick = 0
         self._view_record: ViewRecord | None = None  # The value of VIEW_KEY at `_revisions[VIEW_KEY]`.
         self._recounted_generations: dict[str, dict[int, int]] = {}  # By table id, until every table is recounted.
         self._loading_digest = ""
-        self._offered_manifest: Manifest | None = None  # The one with `_loading_digest`, once a gateway has sent it.
+        self._offered_manifest: ViewManifest | None = (
+            None  # The one with `_loading_digest`, once a gateway has sent it.
+        )
         self._revisions: dict[str, int] = {}
         self._issued_tick = 0
         self._issued_at_s = time.monotonic()
@@ -121,7 +123,7 @@ class Publisher:
                     self._publish_views(),
                     self._auditor.run_audits(self._list_files),
                     self._reclaimer.run(
-                        lambda: (self._published_tick, self._published[0] if self._published else Manifest())
+                        lambda: (self._published_tick, self._published[0] if self._published else ViewManifest())
                     ),
                 ]
             )
@@ -201,7 +203,7 @@ class Publisher:
             self._offered_manifest = decode_manifest(memoryview(content))
         return Empty()
 
-    async def _recover_manifest(self) -> tuple[int, Manifest]:
+    async def _recover_manifest(self) -> tuple[int, ViewManifest]:
         """List each table's retained rows as one model without a file, which the trainer then rebuilds."""
         tick, shard_ids = await self._issue_tick()
         generations = self._get_generations()
@@ -211,7 +213,7 @@ class Publisher:
         schemas = self._get_schemas()
         tables = {table_id: self._records.restore_table(table_id, tick) for table_id in schemas}
         tables = await recount_rows(self._context, schemas, tables, shard_ids)
-        return tick, Manifest(tables, shard_ids, {}, generations)
+        return tick, ViewManifest(tables, shard_ids, {}, generations)
 
     async def _load_tick(self) -> None:
         if TICK_KEY not in self._revisions:
@@ -275,7 +277,7 @@ class Publisher:
                 updated = await self._apply_dropped_tick(schema, tables[table_id], shard_ids)
                 tables[table_id] = updated.record_expiry(table, tick)
         lagging_shards = {key: value or None for key, value in cut.lagging_ticks.items()}
-        manifest = Manifest(tables, shard_ids, lagging_shards, previous.shard_generations)
+        manifest = ViewManifest(tables, shard_ids, lagging_shards, previous.shard_generations)
         if manifest.shard_generations != generations:
             manifest = await self._apply_recoveries(schemas, manifest, generations)
         self._tick, self._manifest = tick, manifest
@@ -313,8 +315,8 @@ class Publisher:
         return tables[table_id]
 
     async def _apply_recoveries(
-        self, schemas: dict[str, TableSchema], manifest: Manifest, generations: dict[int, int]
-    ) -> Manifest:
+        self, schemas: dict[str, TableSchema], manifest: ViewManifest, generations: dict[int, int]
+    ) -> ViewManifest:
         """Invalidate the models of the shards that an operator has recovered, which may have lost or gained rows.
 
         This repeats at every tick until all shards have counted a table's rows again.
@@ -368,7 +370,7 @@ class Publisher:
             failed |= results[1]
         return recounted, failed
 
-    async def _publish_view(self, tick: int, manifest: Manifest) -> None:
+    async def _publish_view(self, tick: int, manifest: ViewManifest) -> None:
         staged, timer = self._staged, StageTimer(logger, "publication")
         if staged is None or staged[0] != manifest:
             await self._records.store_records(manifest)
@@ -394,13 +396,13 @@ class Publisher:
         self._published, self._published_tick = staged, tick
         timer.log_stages("commit")
 
-    async def _require_awaited_shards(self, manifest: Manifest) -> None:
+    async def _require_awaited_shards(self, manifest: ViewManifest) -> None:
         entry = await self._context.coordinator.read_entry(AWAITED_SHARDS_KEY)
         if entry and (shard_ids := manifest.lagging_shards.keys() & decode_record(entry.value, list[int])):
             message = f"the nodes that the rebuild lacked may have served shards {sorted(shard_ids)} at a later tick"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start them, or run recover-shard")
 
-    async def _copy_view(self, view: bytes, tick: int, manifest: Manifest) -> None:
+    async def _copy_view(self, view: bytes, tick: int, manifest: ViewManifest) -> None:
         """With too few copies, only shards with a write quorum in their domains may advance; see cluster/rebuild.py."""
         copies, topology = self._context.copies, self._context.topology
         revision = await self._records.store_recovery_view(view)

@@ -7,6 +7,8 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.deletions import MAX_DELETION_RECORD_COUNT, get_deletion_key
 from draftmark.controller.election import Term
 from draftmark.coordinator.context import ProcessContext
@@ -15,10 +17,8 @@ from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import READ_TABLE_STATE, TableStateRequest
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And
 from draftmark.storage.commands import AddTombstone, encode_entry
-from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 

@@ -9,6 +9,8 @@ from typing import TypeVar
 
 import msgspec
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.election import Term
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.controller.remote_tasks import run_remote_task
@@ -17,20 +19,18 @@ from draftmark.controller.view import (
     AppliedDeletions,
     Coarsening,
     Cut,
-    Manifest,
     ModelKind,
     ModelRecord,
     RowRange,
     TableView,
+    ViewManifest,
 )
 from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method
-from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import get_node_address
-from draftmark.tasks import gather_or_cancel
 
 ValueT = TypeVar("ValueT")
 
@@ -58,7 +58,7 @@ class TableRecords:
             entries = await self._term.coordinator.read_prefix(prefix)
             self._values |= {key: entry.value for key, entry in entries.items()}
 
-    async def store_records(self, manifest: Manifest) -> None:
+    async def store_records(self, manifest: ViewManifest) -> None:
         """Call this before `manifest` is published, so that no row returns that an answer has omitted."""
         values = {
             prefix + table_id: encode_record(value)

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.model_messages import (
     BUILD_MODEL,
     RENEW_TASK,
@@ -22,7 +23,6 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
 from draftmark.storage.model_transfer import get_node_address
-from draftmark.tasks import cancel_tasks
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")

@@ -5,19 +5,19 @@ import logging
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from draftmark.controller.view import GRACE_PERIOD_S, Manifest
+from draftmark.catalog.replaced_rows import get_keyed_table_id
+from draftmark.concurrency.tasks import gather_or_cancel
+from draftmark.controller.view import GRACE_PERIOD_S, ViewManifest
 from draftmark.coordinator.base import delete_keys
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record
 from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX, delete_table_records, read_drop_times
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, WRITE, CloseTickRequest, DropRowsRequest, WriteRequest
-from draftmark.replaced_rows import get_keyed_table_id
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Method
 from draftmark.rpc.method import RequestT, ResponseT
 from draftmark.storage.commands import Command, PurgeRows, encode_entry
-from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -39,9 +39,9 @@ class RowReclaimer:
         self._shard_client = shard_client
         self._deleted_ticks: dict[str, int] = {}
         self._purges: dict[str, tuple[int, dict[int, int]]] = {}  # By table id: the deletion count, shard generations.
-        self._held_view: tuple[int, Manifest] | None = None  # The oldest one whose deletions await a PurgeHold.
+        self._held_view: tuple[int, ViewManifest] | None = None  # The oldest one whose deletions await a PurgeHold.
 
-    async def run(self, get_published: Callable[[], tuple[int, Manifest]]) -> None:
+    async def run(self, get_published: Callable[[], tuple[int, ViewManifest]]) -> None:
         """Act on each view only after a grace period, so that queries on the views before it can finish."""
         while True:
             tick, manifest = get_published()
@@ -54,7 +54,7 @@ class RowReclaimer:
             except DraftmarkError as error:
                 logger.warning("deleting rows will be retried: %s", error)
 
-    async def _delete_expired_rows(self, manifest: Manifest) -> None:
+    async def _delete_expired_rows(self, manifest: ViewManifest) -> None:
         for table_id, table in manifest.tables.items():
             # Scans need the copies of replaced rows for as long as those rows, although the models may not.
             tick = min(table.retained_tick, manifest.tables.get(get_keyed_table_id(table_id), table).retained_tick)
@@ -65,7 +65,7 @@ class RowReclaimer:
                 if await self._drop_rows(shard_ids, table_id, tick):
                     self._deleted_ticks[table_id] = tick
 
-    async def _select_purgeable_view(self, tick: int, manifest: Manifest) -> Manifest | None:
+    async def _select_purgeable_view(self, tick: int, manifest: ViewManifest) -> ViewManifest | None:
         """A held view waits only for earlier holds, so a series of overlapping backups cannot postpone it forever."""
         entries = await self._context.coordinator.read_prefix(PURGE_HOLDS_PREFIX)
         holds = {key: decode_record(entry.value, PurgeHold) for key, entry in entries.items()}
@@ -75,7 +75,7 @@ class RowReclaimer:
         self._held_view = view if view[0] > max_tick else None
         return None if self._held_view else view[1]
 
-    async def _purge_deleted_rows(self, manifest: Manifest) -> None:
+    async def _purge_deleted_rows(self, manifest: ViewManifest) -> None:
         purges = {
             table_id: (table.deletions.count, manifest.shard_generations)
             for table_id, table in manifest.tables.items()
@@ -92,7 +92,7 @@ class RowReclaimer:
         if None not in responses:
             self._purges = purges
 
-    async def _delete_dropped_tables(self, tick: int, manifest: Manifest) -> None:
+    async def _delete_dropped_tables(self, tick: int, manifest: ViewManifest) -> None:
         """Ask the shards which tables they hold, so that a table dropped under another controller is found too."""
         coordinator = self._context.coordinator
         if not (drop_times_s := await read_drop_times(coordinator)):

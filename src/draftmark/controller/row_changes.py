@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.clock import ClockRecord
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
@@ -13,7 +14,6 @@ from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.controller.view import AppliedDeletions, ModelRecord, RowRange, SubtractionBase, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,9 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from draftmark.catalog.replaced_rows import is_replaced_table
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.clock import LAG_TICKS_PER_AGE, ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.folding import FoldPlanner, list_divided_ranges, plan_division
@@ -30,15 +33,12 @@ from draftmark.controller.model_messages import ControlDemand
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import MAX_EXACT_ROW_COUNT, WINDOWS_PER_RETENTION
-from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, TableView
+from draftmark.controller.view import Coarsening, Cut, ModelKind, ModelRecord, TableView, ViewManifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.replaced_rows import is_replaced_table
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Empty
-from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import SuspectNodes
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -164,7 +164,7 @@ class TableUpdater:
                 self._learner.record_demand(demand)
         return Empty()
 
-    def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
+    def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: ViewManifest, cut: Cut) -> None:
         settings, self._budget_coarsenings = self._context.topology.settings, {}
         limits = compute_table_limits(settings.model_budget_bytes, schemas, manifest)
         self._served.trainer.schedule_jobs(schemas, manifest, cut, limits)

@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.clock import ClusterClock
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.key_limit import estimate_key_counts
@@ -34,18 +36,16 @@ from draftmark.controller.training_policy import MAX_EXACT_ROW_COUNT, JobKind, T
 from draftmark.controller.view import (
     Cut,
     JobRecord,
-    Manifest,
     ModelKind,
     ModelRecord,
     PlanRecord,
     TableView,
+    ViewManifest,
     join_ranges,
 )
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import SuspectNodes
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -259,7 +259,7 @@ class Trainer:
         )
 
     def schedule_jobs(
-        self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut, byte_limits: Mapping[str, int]
+        self, schemas: dict[str, TableSchema], manifest: ViewManifest, cut: Cut, byte_limits: Mapping[str, int]
     ) -> None:
         """`byte_limits` is from `compute_table_limits`."""
         for table_id in self._tables.keys() - manifest.tables.keys():
@@ -329,7 +329,7 @@ class Trainer:
         timeout_s = _MIN_PREFETCH_TIMEOUT_S + size_bytes / _PREFETCH_BYTES_PER_S
         return announced_at_s < now_s and (all(map(self._is_prefetched, digests)) or now_s - announced_at_s > timeout_s)
 
-    def _list_tick_nodes(self, manifest: Manifest) -> frozenset[str]:
+    def _list_tick_nodes(self, manifest: ViewManifest) -> frozenset[str]:
         """On many hosts, return the nodes that each tick keeps busy: the controller, and the newest deltas' holders."""
         if self._host_count <= MAX_SPREAD_HOST_COUNT:
             return frozenset()

@@ -6,10 +6,10 @@ from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, 
 from dataclasses import dataclass, field
 from enum import IntEnum
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.clock import ClockRecord
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, PlanRecord, RowRange, TableView, join_ranges
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
 _SETTINGS = FittingSettings()

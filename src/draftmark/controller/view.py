@@ -11,11 +11,11 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import LATEST_FORMATS, get_active_formats
 from draftmark.model.fitting.learned_controls import Control
-from draftmark.schema import TableSchema
+from draftmark.process.formats import LATEST_FORMATS, get_active_formats
 from draftmark.storage.model_files import Buffer, FileReference
 
 VIEW_KEY = records.VIEW_KEY
@@ -349,7 +349,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
         return msgspec.structs.replace(self, expiries=expiries)
 
 
-class Manifest(msgspec.Struct, frozen=True):
+class ViewManifest(msgspec.Struct, frozen=True):
     """It omits the watermark, so a tick without new rows reuses the previous manifest file."""
 
     tables: dict[str, TableView] = {}  # By table id. A table that is absent has no rows.
@@ -375,10 +375,10 @@ def join_ranges(models: Sequence[ModelRecord]) -> RowRange:
     return RowRange(models[0].rows.start, models[-1].rows.end, sum(model.rows.row_count for model in models))
 
 
-ViewT = TypeVar("ViewT", Manifest, ViewRecord)
+ViewT = TypeVar("ViewT", ViewManifest, ViewRecord)
 
 
-def encode_view(value: Manifest | ViewRecord) -> bytes:
+def encode_view(value: ViewManifest | ViewRecord) -> bytes:
     return bytes([get_active_formats().view]) + msgspec.msgpack.encode(value)
 
 
@@ -387,7 +387,7 @@ def decode_view(content: Buffer, value_type: type[ViewT]) -> ViewT:
         raise DraftmarkError(
             ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {max_version}"
         )
-    if value_type is Manifest and content[0] < 3:
+    if value_type is ViewManifest and content[0] < 3:
         return msgspec.convert(_remove_model_files(msgspec.msgpack.decode(content[1:])), value_type)
     return msgspec.msgpack.decode(content[1:], type=value_type)
 
@@ -400,9 +400,9 @@ def _remove_model_files(manifest: dict[str, Any]) -> dict[str, Any]:
     return manifest
 
 
-def decode_manifest(content: Buffer) -> Manifest:
+def decode_manifest(content: Buffer) -> ViewManifest:
     """Return the manifest without the files of another model format, for which this version has no reader."""
-    manifest = decode_view(content, Manifest)
+    manifest = decode_view(content, ViewManifest)
     for table_id, table in manifest.tables.items():
         if any(any(map(_has_other_format, each.models + each.upcoming_models)) for each in table.list_versions()):
             manifest.tables[table_id] = msgspec.structs.replace(table.remove_plans(), successor=None)

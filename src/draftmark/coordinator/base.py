@@ -14,20 +14,20 @@ INCARNATION_KEY = "cluster_id"  # See incarnations.py.
 REBUILD_INSTRUCTION = "stop the coordinator, move its data away and run `draftmark cluster rebuild-coordinator`"
 
 
-class Entry(NamedTuple):
+class VersionedValue(NamedTuple):
     value: bytes
     revision: int  # The store-wide revision that last modified the key; at least 1.
 
 
-ABSENT_ENTRY = Entry(b"", 0)
+ABSENT_ENTRY = VersionedValue(b"", 0)
 
 
-class Snapshot(dict[str, Entry]):
+class Snapshot(dict[str, VersionedValue]):
     """The keys under a prefix at one store-wide revision. Treat it as immutable."""
 
     revision: int = 0
 
-    def apply_changes(self, changes: Mapping[str, Entry | None], revision: int) -> "Snapshot":
+    def apply_changes(self, changes: Mapping[str, VersionedValue | None], revision: int) -> "Snapshot":
         """Return a copy at `revision` with `changes` applied (None deletes)."""
         snapshot = Snapshot(self)
         snapshot.revision = revision
@@ -38,9 +38,11 @@ class Snapshot(dict[str, Entry]):
                 snapshot[key] = entry
         return snapshot
 
-    def list_changes(self, previous: "Snapshot") -> dict[str, Entry | None]:
+    def list_changes(self, previous: "Snapshot") -> dict[str, VersionedValue | None]:
         """Return the changes that turn `previous` into this snapshot."""
-        changes: dict[str, Entry | None] = {key: entry for key, entry in self.items() if previous.get(key) != entry}
+        changes: dict[str, VersionedValue | None] = {
+            key: entry for key, entry in self.items() if previous.get(key) != entry
+        }
         return changes | dict.fromkeys(previous.keys() - self.keys())
 
 
@@ -56,7 +58,7 @@ class Inspection(NamedTuple):
     sent_bytes: int = 0  # To, from and between the members, since the previous inspection.
 
 
-class Fence:
+class CoordinatorFence:
     """A client with a fence refuses a coordinator that holds another incarnation, none, or an earlier state of it."""
 
     def __init__(self, incarnation: bytes) -> None:
@@ -74,7 +76,7 @@ class Fence:
             self.has_mismatch.set()
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator has lost revision {self.revision}")
 
-    def check_incarnation(self, entry: Entry | None) -> None:
+    def check_incarnation(self, entry: VersionedValue | None) -> None:
         if entry is None or entry.value != self.incarnation:
             self.has_mismatch.set()
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the coordinator does not hold this cluster's data")
@@ -89,7 +91,7 @@ class Coordinator(Protocol):
         """Return how far the members' clocks have jumped ahead of this host's, which a suspension can stop."""
         ...
 
-    async def read_entry(self, key: str) -> Entry | None:
+    async def read_entry(self, key: str) -> VersionedValue | None:
         """Read one key linearizably."""
         ...
 
@@ -119,7 +121,7 @@ class Coordinator(Protocol):
         """Find faults inside the coordinator, and move its leader away from them. It does not raise."""
         ...
 
-    async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
+    async def read_majority(self, key: str, min_revision: int = 0) -> list[VersionedValue | None]:
         """Read the local copy of `key` on each of a majority of members, without involving the leader.
 
         Only copies with at least `min_revision` count toward the majority.
@@ -165,7 +167,7 @@ def require_incarnation(coordinator: Coordinator, incarnation: bytes) -> None:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, "the caller uses another incarnation of the coordinator's data")
 
 
-def require_revision(key: str, entry: Entry | None, min_revision: int) -> Entry | None:
+def require_revision(key: str, entry: VersionedValue | None, min_revision: int) -> VersionedValue | None:
     if (entry.revision if entry else 0) < min_revision:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"coordinator key {key!r} has not reached revision {min_revision}")
     return entry

@@ -10,8 +10,7 @@ from dataclasses import dataclass, field
 from functools import cached_property, partial
 from typing import cast
 
-from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig, ProcessConfig
-from draftmark.coordinator.base import Coordinator, Fence
+from draftmark.coordinator.base import Coordinator, CoordinatorFence
 from draftmark.coordinator.copies import CopiedCoordinator, CopyClient
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
@@ -28,7 +27,8 @@ from draftmark.coordinator.relay import create_host_topology, serve_topology, wa
 from draftmark.coordinator.silent_nodes import LIST_AWAITED_NODES, REPORT_SILENT_NODES, SilentNodes
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION
+from draftmark.process.config import CoordinatorConfig, GatewayConfig, NodeConfig, ProcessConfig
+from draftmark.process.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
 
 logger = logging.getLogger(__name__)
@@ -82,7 +82,7 @@ class ProcessContext:
         return self.config
 
 
-def connect_coordinator(config: CoordinatorConfig, secret: str, fence: Fence | None = None) -> Coordinator:
+def connect_coordinator(config: CoordinatorConfig, secret: str, fence: CoordinatorFence | None = None) -> Coordinator:
     """Return a client that connects on first use. Call it on the event loop."""
     return EtcdCoordinator(config, fence) if config.kind == "etcd" else EmbeddedCoordinator(config, secret, fence)
 

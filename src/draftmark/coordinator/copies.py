@@ -10,13 +10,13 @@ from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from typing import Literal
 
-from draftmark.coordinator.base import Coordinator, Entry
+from draftmark.concurrency.tasks import cancel_tasks, wait_for_first_success, wait_for_result
+from draftmark.coordinator.base import Coordinator, VersionedValue
 from draftmark.coordinator.records import VOLATILE_KEYS, NodeRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
 from draftmark.rpc.method import RequestT, ResponseT
-from draftmark.tasks import cancel_tasks, wait_for_first_success, wait_for_result
 
 logger = logging.getLogger(__name__)
 
@@ -251,7 +251,7 @@ class CopiedCoordinator:
     def __getattr__(self, name: str) -> object:
         return getattr(self._coordinator, name)
 
-    async def read_entry(self, key: str) -> Entry | None:
+    async def read_entry(self, key: str) -> VersionedValue | None:
         entry = await self._coordinator.read_entry(key)
         if entry is not None and key not in VOLATILE_KEYS:
             await self._copies.wait_for_copies(entry.revision)

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from draftmark.coordinator.base import Entry, Snapshot
+from draftmark.coordinator.base import Snapshot, VersionedValue
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _SCHEMA_VERSION = 2  # Version 1 has no checksum. The first write adds it.
@@ -53,10 +53,12 @@ class EntryDatabase:
 
     def read_snapshot(self) -> Snapshot:
         (revision,) = self._connection.execute("SELECT revision FROM state").fetchone()
-        entries = {key: Entry(*rest) for key, *rest in self._connection.execute("SELECT * FROM entries")}
+        entries = {key: VersionedValue(*rest) for key, *rest in self._connection.execute("SELECT * FROM entries")}
         return Snapshot().apply_changes(entries, revision)
 
-    def write_changes(self, changes: Mapping[str, Entry | None], revision: int, replaces_all: bool = False) -> None:
+    def write_changes(
+        self, changes: Mapping[str, VersionedValue | None], revision: int, replaces_all: bool = False
+    ) -> None:
         """Apply `changes` (None deletes) atomically and durably."""
         hashes, checksum = ({}, 0) if replaces_all else (self._hashes, self._entries_checksum)
         changed_hashes = {key: _hash_fields(key, *entry) for key, entry in changes.items() if entry}

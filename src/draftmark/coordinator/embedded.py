@@ -7,19 +7,19 @@ from typing import TypeVar
 
 import msgspec
 
-from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
-    Entry,
-    Fence,
+    CoordinatorFence,
     Inspection,
     MemberHealth,
     Snapshot,
+    VersionedValue,
     require_revision,
     throttle_watch,
     validate_transaction,
 )
 from draftmark.coordinator.memory import Changes
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import CoordinatorConfig
 from draftmark.rpc import Method, RpcClient
 from draftmark.rpc.method import RequestT
 
@@ -40,7 +40,7 @@ class ReadEntryRequest(msgspec.Struct, frozen=True):
 
 
 class ReadEntryResponse(msgspec.Struct, frozen=True):
-    entry: Entry | None
+    entry: VersionedValue | None
     revision: int
 
 
@@ -69,8 +69,8 @@ COMMIT = Method("coordinator.commit", CommitRequest, CommitResponse)
 
 
 class EmbeddedCoordinator:
-    def __init__(self, config: CoordinatorConfig, secret: str, fence: Fence | None = None) -> None:
-        self._fence = fence or Fence(b"")
+    def __init__(self, config: CoordinatorConfig, secret: str, fence: CoordinatorFence | None = None) -> None:
+        self._fence = fence or CoordinatorFence(b"")
         self.incarnation = self._fence.incarnation
         self._address = config.endpoints[0]
         self._client = RpcClient(secret, config.tls)
@@ -78,7 +78,7 @@ class EmbeddedCoordinator:
     def get_clock_gain_s(self) -> float:
         return 0.0  # It listens only on loopback, so all processes share their clocks.
 
-    async def read_entry(self, key: str) -> Entry | None:
+    async def read_entry(self, key: str) -> VersionedValue | None:
         return (await self._call(READ_ENTRY, ReadEntryRequest(self._get_required_state(), key))).entry
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
@@ -101,7 +101,7 @@ class EmbeddedCoordinator:
     async def inspect_members(self) -> Inspection:
         return Inspection()
 
-    async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
+    async def read_majority(self, key: str, min_revision: int = 0) -> list[VersionedValue | None]:
         return [require_revision(key, await self.read_entry(key), min_revision)]
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:

@@ -5,9 +5,8 @@ import logging
 import sqlite3
 from pathlib import Path
 
-from draftmark.config import TlsConfig
 from draftmark.coordinator import embedded
-from draftmark.coordinator.base import INCARNATION_KEY, REBUILD_INSTRUCTION, Entry
+from draftmark.coordinator.base import INCARNATION_KEY, REBUILD_INSTRUCTION, VersionedValue
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.embedded import (
     CommitRequest,
@@ -19,6 +18,7 @@ from draftmark.coordinator.embedded import (
 )
 from draftmark.coordinator.memory import Changes, MemoryCoordinator
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import TlsConfig
 from draftmark.rpc import RpcServer
 
 logger = logging.getLogger(__name__)
@@ -120,7 +120,7 @@ class EmbeddedServer:
     def _write_commits(self, commits: list[_Commit]) -> bool:
         """Return False if the disk is full. SQLite has then rolled back, and reports a failed fsync otherwise."""
         changes = {
-            key: None if value is None else Entry(value, revision)
+            key: None if value is None else VersionedValue(value, revision)
             for revision, writes in commits
             for key, value in writes.items()
         }

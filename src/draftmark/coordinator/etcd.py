@@ -14,14 +14,13 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
     INCARNATION_KEY,
-    Entry,
-    Fence,
+    CoordinatorFence,
     Inspection,
     MemberHealth,
     Snapshot,
+    VersionedValue,
     require_revision,
     throttle_watch,
     validate_transaction,
@@ -29,6 +28,7 @@ from draftmark.coordinator.base import (
 from draftmark.coordinator.etcd_inspector import EtcdInspector
 from draftmark.coordinator.etcd_members import Member, MemberPool
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import CoordinatorConfig
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +54,7 @@ _FIRST_SOUND_PATCHES = {(3, 4): 42, (3, 5): 28, (3, 6): 9}
 
 
 # The gateway omits zero values and encodes bytes as base64, as msgspec does.
-class _Header(msgspec.Struct):
+class _ResponseHeader(msgspec.Struct):
     revision: int = 0
 
 
@@ -65,19 +65,19 @@ class _KeyValue(msgspec.Struct):
 
 
 class _RangeResponse(msgspec.Struct):
-    header: _Header
+    header: _ResponseHeader
     kvs: list[_KeyValue] = []
     count: int = 0  # The number of keys in the range, regardless of `min_mod_revision`.
 
-    def get_entries(self) -> dict[str, Entry]:
-        return {_decode_key(kv.key): Entry(kv.value, kv.mod_revision) for kv in self.kvs}
+    def get_entries(self) -> dict[str, VersionedValue]:
+        return {_decode_key(kv.key): VersionedValue(kv.value, kv.mod_revision) for kv in self.kvs}
 
-    def get_first_entry(self) -> Entry | None:
-        return Entry(self.kvs[0].value, self.kvs[0].mod_revision) if self.kvs else None
+    def get_first_entry(self) -> VersionedValue | None:
+        return VersionedValue(self.kvs[0].value, self.kvs[0].mod_revision) if self.kvs else None
 
 
 class _TransactionResponse(msgspec.Struct):
-    header: _Header
+    header: _ResponseHeader
     succeeded: bool = False
 
 
@@ -115,7 +115,7 @@ class _CompactedError(Exception):
 
 
 class EtcdCoordinator:
-    def __init__(self, config: CoordinatorConfig, fence: Fence | None = None) -> None:
+    def __init__(self, config: CoordinatorConfig, fence: CoordinatorFence | None = None) -> None:
         self.incarnation = fence.incarnation if fence else b""
         self._fence = fence
         self._verified_connection_counts: dict[Member, int] = {}
@@ -126,7 +126,7 @@ class EtcdCoordinator:
     def get_clock_gain_s(self) -> float:
         return sum(member.clock_gain_s for member in self._pool.members)
 
-    async def read_entry(self, key: str) -> Entry | None:
+    async def read_entry(self, key: str) -> VersionedValue | None:
         return (await self._read_range({"key": _encode_key(key)}))[1].get_first_entry()
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
@@ -179,13 +179,13 @@ class EtcdCoordinator:
     async def inspect_members(self) -> Inspection:
         return await self._inspector.inspect_members()
 
-    async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
+    async def read_majority(self, key: str, min_revision: int = 0) -> list[VersionedValue | None]:
         if not self._is_member_count_verified:
             await self._verify_member_count()
         body = msgspec.json.encode({"key": _encode_key(key), "serializable": True})
         deadline = time.monotonic() + _MAJORITY_TIMEOUT_S
 
-        async def read_copy(member: Member) -> Entry | None:
+        async def read_copy(member: Member) -> VersionedValue | None:
             delay_s = 0.001
             while True:
                 content = await self._send_fenced(member, _RANGE_PATH, body, needs_leader=False)
@@ -281,7 +281,11 @@ class EtcdCoordinator:
 
     async def _read_range(self, request: dict[str, object]) -> tuple[Member, _RangeResponse]:
         """Read linearizably, retrying through a leader election, and after a revision below the fence's."""
-        body, fence, stale_counts = msgspec.json.encode(request), self._fence or Fence(b""), Counter[Member]()
+        body, fence, stale_counts = (
+            msgspec.json.encode(request),
+            self._fence or CoordinatorFence(b""),
+            Counter[Member](),
+        )
 
         async def read(member: Member) -> _RangeResponse:
             min_revision = fence.revision
@@ -340,7 +344,7 @@ class EtcdCoordinator:
             buffer = b""
             while chunk := await self._read_stream(member, stream, len(snapshot), deadline_s):
                 *lines, buffer = (buffer + chunk).split(b"\n")
-                changes: dict[str, Entry | None] = {}
+                changes: dict[str, VersionedValue | None] = {}
                 revision = 0
                 for line in lines:
                     result = _decode_response(line, _WatchMessage).result
@@ -350,7 +354,7 @@ class EtcdCoordinator:
                         raise aiohttp.ClientError(f"the watch was cancelled: {line[:200]!r}")
                     for event in result.events:
                         revision = event.kv.mod_revision
-                        entry = Entry(event.kv.value, revision) if event.type == "PUT" else None
+                        entry = VersionedValue(event.kv.value, revision) if event.type == "PUT" else None
                         changes[_decode_key(event.kv.key)] = entry
                 if changes:
                     snapshot = snapshot.apply_changes(changes, revision)

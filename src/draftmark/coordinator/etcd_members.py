@@ -15,9 +15,9 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from draftmark.config import CoordinatorConfig
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.tls import create_client_context
+from draftmark.process.config import CoordinatorConfig
+from draftmark.process.tls import create_client_context
 
 ResultT = TypeVar("ResultT")
 

@@ -15,13 +15,20 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from draftmark.config import ProcessConfig
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.coordinator import records
-from draftmark.coordinator.base import ABSENT_ENTRY, INCARNATION_KEY, REBUILD_INSTRUCTION, Coordinator, Entry, Fence
+from draftmark.coordinator.base import (
+    ABSENT_ENTRY,
+    INCARNATION_KEY,
+    REBUILD_INSTRUCTION,
+    Coordinator,
+    CoordinatorFence,
+    VersionedValue,
+)
 from draftmark.coordinator.context import connect_coordinator
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION, MIN_FORMAT_VERSION
-from draftmark.tasks import gather_or_cancel
+from draftmark.process.config import ProcessConfig
+from draftmark.process.formats import FORMAT_VERSION, MIN_FORMAT_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +80,9 @@ def plan_upgrade(incarnation: bytes, encoded_settings: bytes | None) -> dict[str
     return {INCARNATION_KEY: incarnation, **plan_version_change(settings, version)}
 
 
-async def commit_upgrade(coordinator: Coordinator, incarnation: Entry, heartbeat_revision: int | None = None) -> None:
+async def commit_upgrade(
+    coordinator: Coordinator, incarnation: VersionedValue, heartbeat_revision: int | None = None
+) -> None:
     """Do nothing if INCARNATION_KEY has another revision than `incarnation`, or a key changes meanwhile."""
     settings = await coordinator.read_entry(records.SETTINGS_KEY) or ABSENT_ENTRY
     writes, version = plan_upgrade(incarnation.value, settings.value), parse_format_version(incarnation.value)
@@ -113,7 +122,7 @@ async def refuse_coordinator(
 
 
 async def wait_for_incarnation(
-    coordinator: Coordinator, prepare: Callable[[Entry | None], Awaitable[object]] | None = None
+    coordinator: Coordinator, prepare: Callable[[VersionedValue | None], Awaitable[object]] | None = None
 ) -> bytes:
     """Poll until the coordinator holds a cluster that needs no upgrade. `prepare` gets each other result."""
     interval_s = 0.02
@@ -143,13 +152,13 @@ async def serve_incarnation(
     async with AsyncExitStack() as stack:
         unfenced = connect_coordinator(config.coordinator, config.secret)
         stack.push_async_callback(unfenced.close)
-        fence = Fence(await join_cluster(unfenced))
+        fence = CoordinatorFence(await join_cluster(unfenced))
         fenced = connect_coordinator(config.coordinator, config.secret, fence)
         stack.push_async_callback(fenced.close)
         await gather_or_cancel([serve(fenced), confirm_mismatches(unfenced, fence)])
 
 
-async def confirm_mismatches(coordinator: Coordinator, fence: Fence) -> None:
+async def confirm_mismatches(coordinator: Coordinator, fence: CoordinatorFence) -> None:
     """A replaced etcd member also lacks the incarnation until it has caught up, so only a linearizable read decides."""
     while True:
         await fence.has_mismatch.wait()

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from draftmark.coordinator.base import Entry
+from draftmark.coordinator.base import VersionedValue
 from draftmark.rpc import Empty, Method
 
 WAITING_NODES_PREFIX = "waiting_nodes/"  # NodeRecord, by node id, in the empty coordinator.
@@ -19,7 +19,7 @@ class ShardRecords(msgspec.Struct, frozen=True):
     """The contents of a node's file with a few of the coordinator's entries, such as those of its shards."""
 
     incarnation: bytes
-    entries: dict[str, Entry]
+    entries: dict[str, VersionedValue]
     format_version: Literal[1, 2] = 2
     checksum: int = 0  # Format 1 has none.
 
@@ -40,4 +40,4 @@ class NodeInventory(msgspec.Struct, frozen=True):
 
 
 READ_INVENTORY = Method("rebuild.read_inventory", Empty, NodeInventory)
-READ_COPY = Method("rebuild.read_copy", int, dict[str, Entry])  # Returns the next entries after that many.
+READ_COPY = Method("rebuild.read_copy", int, dict[str, VersionedValue])  # Returns the next entries after that many.

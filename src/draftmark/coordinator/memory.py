@@ -6,14 +6,21 @@ from collections.abc import AsyncGenerator, Mapping
 
 import msgspec
 
-from draftmark.coordinator.base import Entry, Inspection, MemberHealth, Snapshot, require_revision, validate_transaction
+from draftmark.coordinator.base import (
+    Inspection,
+    MemberHealth,
+    Snapshot,
+    VersionedValue,
+    require_revision,
+    validate_transaction,
+)
 
 _HISTORY_LENGTH = 20_000
 
 
 class Changes(msgspec.Struct, frozen=True):
     revision: int
-    entries: dict[str, Entry | None]
+    entries: dict[str, VersionedValue | None]
     is_complete: bool  # True if `entries` is the whole prefix, because the history did not reach back far enough.
 
     def apply_to(self, previous: Snapshot) -> Snapshot:
@@ -21,7 +28,7 @@ class Changes(msgspec.Struct, frozen=True):
 
 
 class MemoryCoordinator:
-    def __init__(self, entries: dict[str, Entry] | None = None, revision: int = 1) -> None:
+    def __init__(self, entries: dict[str, VersionedValue] | None = None, revision: int = 1) -> None:
         self.incarnation = b""
         self.revision = revision
         self._entries = entries or {}
@@ -32,7 +39,7 @@ class MemoryCoordinator:
     def get_clock_gain_s(self) -> float:
         return 0.0
 
-    async def read_entry(self, key: str) -> Entry | None:
+    async def read_entry(self, key: str) -> VersionedValue | None:
         return self._entries.get(key)
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
@@ -50,7 +57,7 @@ class MemoryCoordinator:
     async def inspect_members(self) -> Inspection:
         return Inspection()
 
-    async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
+    async def read_majority(self, key: str, min_revision: int = 0) -> list[VersionedValue | None]:
         return [require_revision(key, self._entries.get(key), min_revision)]
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
@@ -97,7 +104,7 @@ class MemoryCoordinator:
         if value is None:
             del self._entries[key]
         else:
-            self._entries[key] = Entry(value, self.revision)
+            self._entries[key] = VersionedValue(value, self.revision)
         self._history.append((self.revision, key))
         if len(self._history) > _HISTORY_LENGTH:
             self._compacted_revision = self._history.popleft()[0]

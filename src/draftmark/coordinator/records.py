@@ -8,7 +8,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION
+from draftmark.process.formats import FORMAT_VERSION
 
 RecordT = TypeVar("RecordT")
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]

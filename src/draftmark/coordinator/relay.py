@@ -15,13 +15,13 @@ from contextlib import aclosing, suppress
 
 import msgspec
 
-from draftmark.config import TlsConfig
-from draftmark.coordinator.base import Coordinator, Entry, Snapshot, require_incarnation
+from draftmark.concurrency.tasks import Signal, cancel_tasks
+from draftmark.coordinator.base import Coordinator, Snapshot, VersionedValue, require_incarnation
 from draftmark.coordinator.records import TOPOLOGY_PREFIX, NodeRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import TlsConfig
 from draftmark.rpc import Method, RpcClient, RpcServer
-from draftmark.tasks import Signal, cancel_tasks
 
 ROOT_HOST_COUNT = 32
 
@@ -34,7 +34,7 @@ _MAX_FAILURE_COUNT = 8  # In a row, over both roots. The process then watches th
 
 class _Update(msgspec.Struct, frozen=True):
     revision: int
-    entries: dict[str, Entry]  # Those written after the requested revision.
+    entries: dict[str, VersionedValue]  # Those written after the requested revision.
     revision_sum: int  # Of the whole snapshot. It reveals a deletion, and the repair of an event that was lost.
 
 

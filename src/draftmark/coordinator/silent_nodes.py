@@ -4,8 +4,8 @@ import math
 import time
 from collections.abc import Callable
 
+from draftmark.concurrency.tasks import Signal
 from draftmark.rpc import Empty, Method
-from draftmark.tasks import Signal
 
 REPORT_SILENT_NODES = Method("report_silent_nodes", tuple[str, ...], Empty)
 # Takes a limit, and returns the ids of the nodes to which the callee has a pending call, the longest silent first.

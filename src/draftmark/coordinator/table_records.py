@@ -3,9 +3,9 @@
 import time
 from collections.abc import Collection
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.base import Coordinator, delete_keys
 from draftmark.coordinator.records import decode_record, encode_record, get_table_key
-from draftmark.schema import TableSchema
 
 ROUTING_PREFIX = "routing/"
 WIDENINGS_PREFIX = "widenings/"  # The name is a query class; the value is a factor above 1.

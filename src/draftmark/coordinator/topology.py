@@ -8,13 +8,13 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import restart_on_failure, wait_for_result
 from draftmark.coordinator import records
-from draftmark.coordinator.base import Coordinator, Entry, Snapshot
+from draftmark.coordinator.base import Coordinator, Snapshot, VersionedValue
 from draftmark.coordinator.records import ClusterSettings, ControllerRecord, EpochRecord, NodeRecord, ShardRecord
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION, activate_formats
-from draftmark.schema import TableSchema
-from draftmark.tasks import restart_on_failure, wait_for_result
+from draftmark.process.formats import FORMAT_VERSION, activate_formats
 
 logger = logging.getLogger(__name__)
 
@@ -141,7 +141,7 @@ class Topology:
     def count_hosts(self) -> int:
         return len({node.host_id for node in self.nodes.values()})
 
-    def get_entry(self, key: str) -> Entry | None:
+    def get_entry(self, key: str) -> VersionedValue | None:
         return self.snapshot.get(key)
 
     def get_revision(self, key: str) -> int:
@@ -184,7 +184,7 @@ class Topology:
             if read.revision >= self.snapshot.revision or absent_keys <= earlier_absent_keys:
                 return self._apply_changes(read.list_changes(self.snapshot), read.revision)
 
-    def _apply_changes(self, changes: Mapping[str, Entry | None], revision: int) -> None:
+    def _apply_changes(self, changes: Mapping[str, VersionedValue | None], revision: int) -> None:
         """`changes` are as of `revision`. Those that the cache already has, or has later ones for, are skipped."""
         changes = {
             key: entry
@@ -204,7 +204,7 @@ class Topology:
             except Exception:
                 logger.exception("topology listener failed")
 
-    def _apply_entry(self, key: str, entry: Entry | None) -> None:
+    def _apply_entry(self, key: str, entry: VersionedValue | None) -> None:
         if key == records.CONTROLLER_KEY:
             self.controller = records.decode_record(entry.value, ControllerRecord) if entry else None
         elif key == records.SETTINGS_KEY:

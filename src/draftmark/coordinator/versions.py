@@ -4,14 +4,14 @@ import asyncio
 import heapq
 import random
 
-from draftmark.config import ProcessConfig
 from draftmark.coordinator import records
-from draftmark.coordinator.base import ABSENT_ENTRY, INCARNATION_KEY, Coordinator, Entry
+from draftmark.coordinator.base import ABSENT_ENTRY, INCARNATION_KEY, Coordinator, VersionedValue
 from draftmark.coordinator.context import PING_NODE
 from draftmark.coordinator.incarnations import parse_format_version
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import FORMAT_VERSION
+from draftmark.process.config import ProcessConfig
+from draftmark.process.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, RpcClient
 from draftmark.rpc.frames import VERSION_MISMATCH
 from draftmark.rpc.method import parse_address
@@ -21,7 +21,7 @@ _MAX_PROBE_COUNT = 64  # Every starting process probes, so the total must not gr
 _MAX_LISTED_NODE_COUNT = 10
 
 
-async def require_stopped_cluster(config: ProcessConfig, coordinator: Coordinator, incarnation: Entry) -> int:
+async def require_stopped_cluster(config: ProcessConfig, coordinator: Coordinator, incarnation: VersionedValue) -> int:
     """Raise if a node of an earlier format version runs. Write nothing. Return the revision of the heartbeat.
 
     The heartbeat also reveals nodes that this process cannot reach, or whose secret or certificate it lacks.

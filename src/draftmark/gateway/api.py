@@ -10,13 +10,13 @@ from typing import Annotated, Any, Literal, Protocol
 import msgspec
 import pyarrow as pa
 
-from draftmark.access import Grants, Privilege, Role
+from draftmark.arrays.table_sizes import estimate_table_bytes
+from draftmark.catalog.access import Grants, Privilege, Role
+from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
-from draftmark.schema import TableSchema
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.views import ViewDefinition
-from draftmark.table_sizes import estimate_table_bytes
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
 DEFAULT_MAX_ERROR = 0.02

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import WIDENINGS_PREFIX
@@ -21,7 +22,6 @@ from draftmark.gateway.scan_costs import ScanLimits
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
 from draftmark.gateway.shared_read import SharedLease
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.execution.projection import GroupSelector
 

@@ -5,8 +5,7 @@ import hmac
 import time
 from dataclasses import replace
 
-from draftmark.access import ROLES
-from draftmark.config import GatewayConfig
+from draftmark.catalog.access import ROLES
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import ScramCredentials, User
 from draftmark.gateway.catalog import Catalog
@@ -16,6 +15,7 @@ from draftmark.gateway.oidc_issuer import OidcIssuer
 from draftmark.gateway.roles import RoleGraph
 from draftmark.gateway.users import SessionExpiredError, check_session, create_decoy_credentials
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S
+from draftmark.process.config import GatewayConfig
 
 
 class Authenticator:

@@ -22,18 +22,18 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.coordinator import records
-from draftmark.coordinator.base import Coordinator, Entry, Snapshot
+from draftmark.coordinator.base import Coordinator, Snapshot, VersionedValue
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, create_decoy_credentials
 from draftmark.gateway.witness_reader import WitnessReader
-from draftmark.query_budget import QueryBudget
-from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.views import Relations, ViewDefinition
 
@@ -289,11 +289,11 @@ class Catalog:
         }
 
 
-def decode_views(entries: Mapping[str, Entry]) -> list[ViewDefinition]:
+def decode_views(entries: Mapping[str, VersionedValue]) -> list[ViewDefinition]:
     return [decode_record(entry.value, ViewDefinition) for entry in entries.values()]
 
 
-def decode_users(entries: Mapping[str, Entry]) -> list[UserRecord]:
+def decode_users(entries: Mapping[str, VersionedValue]) -> list[UserRecord]:
     return [
         decode_record(entry.value, UserRecord) for key, entry in entries.items() if key != records.VERSION_FENCE_KEY
     ]

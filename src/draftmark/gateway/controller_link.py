@@ -4,10 +4,10 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from draftmark.concurrency.tasks import cancel_tasks, restart_on_failure
 from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.tasks import cancel_tasks, restart_on_failure
 
 logger = logging.getLogger(__name__)
 

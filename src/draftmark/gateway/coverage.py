@@ -3,8 +3,8 @@
 import math
 from dataclasses import dataclass
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.scan.predicates import collect_columns
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, ColumnKey
 
 WIDENING_FACTOR = 1.5

@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from draftmark.access import Role
+from draftmark.catalog.access import Role
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError, ErrorCode

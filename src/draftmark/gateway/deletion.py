@@ -7,6 +7,8 @@ import time
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.query_budget import set_deadline
 from draftmark.controller.deletions import MAX_DELETION_RECORD_BYTES, MAX_DELETION_RECORD_COUNT, get_deletion_key
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -18,9 +20,7 @@ from draftmark.gateway.select_driver import run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource
 from draftmark.gateway.view_cache import ViewCache
-from draftmark.query_budget import set_deadline
 from draftmark.scan.predicates import has_expressions
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure, Predicate
 from draftmark.sql.execution.projection import GroupSelector
 from draftmark.sql.expressions import build_unsupported_error

@@ -5,15 +5,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from draftmark.catalog.schema import LEARNED_NAME_PREFIX, TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.gateway.query_shapes import list_candidate_measures, list_controls, substitute_measures
 from draftmark.gateway.served_view import ServedView
 from draftmark.model.fitting.learned_controls import LearnedSet
 from draftmark.scan.predicates import collect_columns, list_conjuncts
-from draftmark.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.sql.aggregation import Aggregation, ColumnKey, GroupEstimates, RangeCondition, TextCondition
 from draftmark.sql.execution.model_aggregations import replace_derived_measures
 from draftmark.sql.execution.precision import convert_to_floats
-from draftmark.storage_types import StorageType
 
 _LEARNED_NAME = re.compile(re.escape(LEARNED_NAME_PREFIX) + r"\w+")
 

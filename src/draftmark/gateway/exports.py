@@ -17,9 +17,13 @@ from functools import partial
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.arrays.table_sizes import slice_table
+from draftmark.catalog.ticks import parse_watermark
+from draftmark.concurrency.fair_share import FairExecutor, ResultT
+from draftmark.concurrency.query_budget import QueryBudget, get_user_name, set_deadline
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor, ResultT
 from draftmark.gateway.admission import CapacityLimit
 from draftmark.gateway.api import QueryResult, StreamedResult
 from draftmark.gateway.queries import (
@@ -38,14 +42,10 @@ from draftmark.gateway.sources import Engines, ExactSource
 from draftmark.gateway.spools import ExternalSorter, Spool
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.node.export_service import PAGE_BYTES, READ_PAGE, PageRequest
-from draftmark.query_budget import QueryBudget, get_user_name, set_deadline
 from draftmark.replication.client import ShardClient
 from draftmark.scan.preview import Preview
 from draftmark.sql.execution.executor import ResolvedExport, resolve_export
 from draftmark.sql.planning.predicate_algebra import NO_ROWS
-from draftmark.table_sizes import slice_table
-from draftmark.tasks import gather_or_cancel
-from draftmark.ticks import parse_watermark
 
 MAX_EXPORT_COUNT = 32
 IDLE_TIMEOUT_S = 600.0

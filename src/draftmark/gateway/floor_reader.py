@@ -8,12 +8,12 @@ from collections.abc import Callable, Iterable
 from functools import lru_cache
 from itertools import chain
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
-from draftmark.coordinator.base import Coordinator, Entry
+from draftmark.coordinator.base import Coordinator, VersionedValue
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.watermark import FloorTracker
-from draftmark.tasks import cancel_tasks
 
 READ_INTERVAL_S = 0.002
 # A read costs etcd 6 ms of CPU, so while queries are frequent enough to share reads, more of them share each.
@@ -37,7 +37,7 @@ class FloorReader:
     """Whichever process of the host is first to find a read due sends it. The others poll `shared_read` for it."""
 
     def __init__(
-        self, coordinator: Coordinator, observe_entry: Callable[[Entry], None], shared_read: SharedRead
+        self, coordinator: Coordinator, observe_entry: Callable[[VersionedValue], None], shared_read: SharedRead
     ) -> None:
         self.tracker = FloorTracker()
         self.read_count = 0

@@ -18,7 +18,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from draftmark.coordinator.base import ABSENT_ENTRY, Coordinator, Entry, Snapshot, delete_keys
+from draftmark.coordinator.base import ABSENT_ENTRY, Coordinator, Snapshot, VersionedValue, delete_keys
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import INSERT_ATTEMPTS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -105,7 +105,7 @@ class InsertAttempt:
     def _adopt_record(self, record: AttemptRecord) -> None:
         self.record, self.is_resumed = replace(record, attempt_index=self.record.attempt_index, is_running=True), True
 
-    async def _take_over_any(self, entries: Snapshot, change_times: dict[Entry, float]) -> bool:
+    async def _take_over_any(self, entries: Snapshot, change_times: dict[VersionedValue, float]) -> bool:
         for key, entry in entries.items():
             other = decode_record(entry.value, AttemptRecord)
             if key == self._record_key or (other.is_running and time.monotonic() < change_times[entry] + LEASE_S):

@@ -16,6 +16,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.ticks import parse_watermark
+from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
@@ -30,13 +33,10 @@ from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.keys import check_idempotency_key
-from draftmark.query_budget import charge_bytes
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.generated_columns import check_inserted_rows
 from draftmark.sql.parsing.statements import CreateTable, CreateTableAs
 from draftmark.sql.parsing.table_definitions import append_column, apply_create_options
 from draftmark.sql.planning.plan import find_may_be_empty_index
-from draftmark.ticks import parse_watermark
 
 MAX_INSERT_BYTES = 192 << 20
 CREATING_NAME_PREFIX = "creating_"

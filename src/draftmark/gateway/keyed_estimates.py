@@ -11,12 +11,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from draftmark.catalog.replaced_rows import DELETION_COLUMN, REPLACED_TICK_COLUMN, TICK_COLUMN
 from draftmark.controller.view import TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.estimates import take_groups
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import DEFAULT_EFFORT, ModelSet
-from draftmark.replaced_rows import DELETION_COLUMN, REPLACED_TICK_COLUMN, TICK_COLUMN
 from draftmark.scan.predicates import list_conjuncts
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Interval, Measure, RangeCondition
 from draftmark.sql.arrays import find_rows

@@ -5,11 +5,11 @@ Otherwise a new row could lose to a greater version that has expired, or that a 
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import PrimaryKey, TableSchema
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.coordinator.context import ProcessContext
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.replication.client import ShardClient
-from draftmark.schema import PrimaryKey, TableSchema
 
 _VIEW_TIMEOUT_S = 5.0
 

@@ -19,12 +19,12 @@ from ldap3.core.exceptions import LDAPException
 from ldap3.core.results import RESULT_BUSY, RESULT_SUCCESS, RESULT_UNAVAILABLE
 from ldap3.utils.conv import escape_filter_chars
 
-from draftmark.config import LdapConfig
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor
 from draftmark.gateway.identity import MAX_USER_NAME_LENGTH, Identity
 from draftmark.gateway.users import MAX_PASSWORD_LENGTH
-from draftmark.query_budget import QueryBudget
+from draftmark.process.config import LdapConfig
 
 TIMEOUT_S = 5  # Of a whole check, and of each socket operation. ldap3 needs an integer.
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from draftmark.fair_share import FairExecutor, ResultT
+from draftmark.concurrency.fair_share import FairExecutor, ResultT
 
 _MAX_INLINE_SQL_LENGTH = 4096
 

@@ -7,7 +7,10 @@ from typing import Any
 
 import msgspec
 
-from draftmark.controller.view import Manifest, ModelRecord, TableView, decode_manifest
+from draftmark.catalog.replaced_rows import list_stored_schemas
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import cancel_tasks
+from draftmark.controller.view import ModelRecord, TableView, ViewManifest, decode_manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.host_cache import HostCache
@@ -16,11 +19,8 @@ from draftmark.gateway.runs.planning import TableFiles
 from draftmark.gateway.runs.run_files import Run
 from draftmark.gateway.runs.table_runs import RunStore, TableRuns
 from draftmark.gateway.served_view import LoadedManifest, TableModels
-from draftmark.replaced_rows import list_stored_schemas
-from draftmark.schema import TableSchema
-from draftmark.stage_timer import StageTimer
+from draftmark.process.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +75,7 @@ class ModelCache:
     def is_table_needed(self, table_id: str) -> bool:
         return not self._context.gateway_config.loads_models_lazily or table_id in self.queried_table_ids
 
-    def list_prefetched_digests(self, manifest: Manifest) -> Iterator[str]:
+    def list_prefetched_digests(self, manifest: ViewManifest) -> Iterator[str]:
         """Yield the files of `manifest` that are not served yet, but could be without delay."""
         for table_id, view in manifest.tables.items():
             if not self.is_table_needed(table_id):
@@ -147,7 +147,7 @@ class ModelCache:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def _divide_budget(self, manifest: Manifest) -> dict[str, float]:
+    def _divide_budget(self, manifest: ViewManifest) -> dict[str, float]:
         demands = {
             table_id: planning.estimate_run_bytes(sum(record.size_bytes for record in view.models))
             for table_id, view in manifest.tables.items()
@@ -157,7 +157,7 @@ class ModelCache:
         return dict(zip(demands, planning.divide_budget(list(demands.values()), budget_bytes), strict=True))
 
     def _list_files(
-        self, manifest: Manifest, view: TableView, records: Sequence[ModelRecord], budget_bytes: float
+        self, manifest: ViewManifest, view: TableView, records: Sequence[ModelRecord], budget_bytes: float
     ) -> TableFiles:
         options = view.group_columns, view.generated_columns, view.coarsening, view.list_controls()
         version = view.deletions, options, sorted(manifest.shard_generations.items())

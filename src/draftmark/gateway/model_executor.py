@@ -6,14 +6,14 @@ import time
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import ExitStack, suppress
 
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, BacklogEntry
 from draftmark.gateway.effort import EffortController, is_cpu_scarce
 from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, ExpressionCondition, GroupEstimates, Or
 from draftmark.sql.execution.model_aggregations import estimate_aggregation

@@ -16,11 +16,11 @@ import msgspec
 import pyarrow as pa
 from prometheus_client import CollectorRegistry, Counter
 
-from draftmark.arrow_streams import encode_stream
-from draftmark.config import GatewayConfig
+from draftmark.arrays.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest, QueryResult, StreamedResult, User
 from draftmark.gateway.process_load import FULL_BACKLOG_LOAD, OFFLOADED_QUERY_LOAD, QUERY_LOAD, ProcessLoad
+from draftmark.process.config import GatewayConfig
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.connection import ErrorBody
 

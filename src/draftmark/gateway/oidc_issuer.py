@@ -12,10 +12,10 @@ import httpx
 import jwt
 import msgspec
 
-from draftmark.config import OidcConfig
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.identity import MAX_USER_NAME_LENGTH, Identity
-from draftmark.tls import is_protected_url
+from draftmark.process.config import OidcConfig
+from draftmark.process.tls import is_protected_url
 
 TIMEOUT_S = 5.0
 MIN_FETCH_INTERVAL_S = 1.0  # Anybody can send a token with an unknown key id.

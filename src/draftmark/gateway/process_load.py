@@ -5,7 +5,7 @@ import mmap
 import time
 from collections.abc import Callable
 
-from draftmark.config import MAX_GATEWAY_COUNT
+from draftmark.process.config import MAX_GATEWAY_COUNT
 
 QUERY_LOAD = 1.0  # Of a query in progress, which may be waiting for the coordinator or for a scan.
 ESTIMATION_LOAD = 2.0  # Added to QUERY_LOAD while the query evaluates models.

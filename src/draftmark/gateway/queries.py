@@ -14,6 +14,10 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import format_watermark, parse_watermark
+from draftmark.concurrency.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import BacklogEntry, LoopSlicer
 from draftmark.gateway.answer_checks import check_answer
@@ -30,16 +34,12 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource, FallbackSource, ModelSource
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
-from draftmark.schema import TableSchema
 from draftmark.sql.execution.group_ids import request_group_ids
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.row_sources import RowSource
 from draftmark.sql.execution.visible_errors import describe_visible_error
 from draftmark.sql.planning.plan import SelectPlan
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
-from draftmark.tasks import cancel_tasks
-from draftmark.ticks import format_watermark, parse_watermark
 
 DEFAULT_TIMEOUT_S = 0.3
 DEFAULT_FALLBACK_TIMEOUT_S = 10.0  # For the scans of a query that would otherwise be refused.

@@ -5,10 +5,11 @@ from collections.abc import Callable, Collection, Iterator
 import msgspec
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, LearnedSet, create_column, is_defined
 from draftmark.scan.predicates import collect_columns, list_column_conjuncts, list_conjuncts
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
     And,
@@ -20,7 +21,6 @@ from draftmark.sql.aggregation import (
     RowExpression,
 )
 from draftmark.sql.expressions import FLOAT_TYPES, INTEGER_TYPES, SqlType
-from draftmark.storage_types import StorageType
 
 MAX_DEFINITION_BYTES = 2000  # It travels with every manifest and training job of the table.
 

@@ -15,9 +15,9 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
+from draftmark.concurrency.fair_share import ResultT
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import ResultT
 from draftmark.gateway.query_log import list_first_shard_addresses
 from draftmark.gateway.request_settings import QUERY_RATE_SETTING, Quota
 from draftmark.node.quota_store import MAX_BUCKET_COUNT, TAKE_TOKENS, QuotaStore, TokenGrant, TokenRequest

@@ -12,6 +12,7 @@ from functools import partial
 
 import numpy as np
 
+from draftmark.concurrency.query_budget import get_deadline
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.estimates import replace_groups
@@ -21,7 +22,6 @@ from draftmark.gateway.scan_costs import ScanLimits, predict_table_cost_s
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import ScanJob
 from draftmark.gateway.select_driver import run_array_work
-from draftmark.query_budget import get_deadline
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.projection import GroupSelector

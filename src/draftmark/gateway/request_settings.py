@@ -6,10 +6,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from draftmark.catalog.ticks import parse_watermark
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.sql.binding.literals import parse_boolean
-from draftmark.ticks import parse_watermark
 
 PREFIX = "draftmark."
 QUERY_RATE_SETTING = f"{PREFIX}max_queries_per_s"

@@ -16,7 +16,7 @@ _ENCODED_BYTES_PER_CELL = 16  # Beyond the cell's size in the table.
 
 
 @dataclasses.dataclass(slots=True)
-class _Entry:
+class _CachedResult:
     result: QueryResult
     expiry_time: float
     size_bytes: int
@@ -26,7 +26,7 @@ class ResultCache:
     """Holds the answers at one watermark, and evicts the least recently used."""
 
     def __init__(self) -> None:
-        self._entries: OrderedDict[Hashable, _Entry] = OrderedDict()
+        self._entries: OrderedDict[Hashable, _CachedResult] = OrderedDict()
         self._size_bytes = 0
         self._tick = 0
 
@@ -50,12 +50,12 @@ class ResultCache:
     def put_result(self, tick: int, key: Hashable, result: QueryResult, key_size_bytes: int, reads_clock: bool) -> None:
         size_bytes = result.table_bytes + key_size_bytes + _ENTRY_OVERHEAD_BYTES
         if tick == self._tick and size_bytes <= MAX_SIZE_BYTES // 8 and key not in self._entries:
-            self._entries[key] = entry = _Entry(
+            self._entries[key] = entry = _CachedResult(
                 result, time.monotonic() + MAX_CLOCK_AGE_S if reads_clock else math.inf, 0
             )
             self._grow_entry(entry, size_bytes)
 
-    def _grow_entry(self, entry: _Entry, size_bytes: int) -> None:
+    def _grow_entry(self, entry: _CachedResult, size_bytes: int) -> None:
         entry.size_bytes += size_bytes
         self._size_bytes += size_bytes
         while self._size_bytes > MAX_SIZE_BYTES:

@@ -12,12 +12,12 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.access import ROLES, Grants, Role
+from draftmark.catalog.access import ROLES, Grants, Role
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.records import USERS_PREFIX, encode_record
 from draftmark.gateway.api import User, UserSettings
 from draftmark.gateway.request_settings import QUOTA_NAMES, Quota
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_decoy_credentials, format_grants
-from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import ChangeMemberships
 from draftmark.sql.parsing.tokens import check_limit

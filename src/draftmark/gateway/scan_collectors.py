@@ -6,12 +6,12 @@ from typing import Protocol
 
 import pyarrow as pa
 
-from draftmark.fair_share import FairExecutor
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.gateway.select_driver import MAX_INLINE_ARRAY_COST_S
-from draftmark.query_budget import CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.scan.aggregate import PartialMerger, merge_partials
 from draftmark.scan.preview import PREVIEW_COPY_COUNT, Preview, create_preview_schema, merge_previews
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 _MAX_INLINE_BYTES = 64 << 10

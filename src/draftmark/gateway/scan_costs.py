@@ -78,7 +78,7 @@ class ScanExtent:
 
 
 @dataclass(frozen=True)
-class TableStatistics:
+class ScanStatistics:
     """Without `shards`, a time range is assumed to prune nothing."""
 
     shards: list[SegmentStatistics]

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.scan_costs import SHARD_COST_S, ScanExtent, ScanLimits
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
@@ -21,7 +22,6 @@ from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns, collect_input_columns, list_column_conjuncts, list_conjuncts
 from draftmark.scan.value_partitions import scan_in_partitions
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
     And,

@@ -16,9 +16,13 @@ from itertools import chain, pairwise, repeat
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.replaced_rows import omit_replaced_rows
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import FairExecutor, FairQueue
+from draftmark.concurrency.query_budget import ByteScope, charge_bytes, get_user_name
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor, FairQueue
 from draftmark.gateway.quotas import get_scan_quotas
 from draftmark.gateway.scan_collectors import Collector, GroupCollector, RowCollector
 from draftmark.gateway.served_view import ServedView
@@ -28,13 +32,9 @@ from draftmark.node.scan_service import (
     ScanRequest,
     ScanResponse,
 )
-from draftmark.query_budget import ByteScope, charge_bytes, get_user_name
-from draftmark.replaced_rows import omit_replaced_rows
 from draftmark.replication.client import ShardClient
 from draftmark.scan.preview import Preview
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 MAX_CONCURRENT_SHARD_COUNT = 256
 
@@ -115,7 +115,7 @@ class ScanJob:
 
 
 @dataclass(frozen=True)
-class _Scan:
+class _DistributedScan:
     job: ScanJob
     operation: Aggregation | Preview
     is_cheap: bool
@@ -197,7 +197,9 @@ class ShardScanner:
         is_cheap = scope.row_count * len(aggregation.measures) <= _MAX_CHEAP_ROW_COUNT
         self._piece_queue.set_slot_count(max(int(_CONTENDED_THREAD_SHARE * job.thread_count), 1))
         collector = GroupCollector(scope.schema, aggregation, self._merge_executor)
-        scan = _Scan(job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2, split_ticks)
+        scan = _DistributedScan(
+            job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2, split_ticks
+        )
         async with self._hold_slot(job, is_cheap):
             with ByteScope():
                 await self._scan_shards(scope, shard_ids, scan, collector)
@@ -207,7 +209,7 @@ class ShardScanner:
         is_short = preview.predicate == And() and not preview.order and preview.limit <= _MAX_CHEAP_PREVIEW_ROW_COUNT
         is_cheap = is_short or scope.row_count <= _MAX_CHEAP_PREVIEW_ROW_COUNT
         collector = RowCollector(scope.schema, preview, self._merge_executor)
-        scan = _Scan(job, preview, is_cheap)
+        scan = _DistributedScan(job, preview, is_cheap)
         async with self._hold_slot(job, is_cheap):
             with ByteScope():
                 for start in range(0, len(scope.shard_ids), _PREVIEW_FAN_OUT):
@@ -242,7 +244,9 @@ class ShardScanner:
         ):
             yield
 
-    async def _scan_shards(self, scope: RowScope, shard_ids: Iterable[int], scan: _Scan, collector: Collector) -> None:
+    async def _scan_shards(
+        self, scope: RowScope, shard_ids: Iterable[int], scan: _DistributedScan, collector: Collector
+    ) -> None:
         """Pass the payloads to `collector` in a fixed order. The first failure cancels the other scans."""
         job = scan.job
         selected = [shard_id for shard_id in sorted(shard_ids) if scope.get_through_tick(shard_id) > scope.after_tick]
@@ -286,7 +290,9 @@ class ShardScanner:
                 self._cancel_scan(request)
             scan.open_requests.clear()
 
-    async def _scan_shard(self, scope: RowScope, shard_id: int, scan: _Scan, max_payload_bytes: int) -> list[_Piece]:
+    async def _scan_shard(
+        self, scope: RowScope, shard_id: int, scan: _DistributedScan, max_payload_bytes: int
+    ) -> list[_Piece]:
         through_tick = scope.get_through_tick(shard_id)
         split_ticks = sorted({tick for tick in scan.split_ticks if scope.after_tick < tick < through_tick})
         parts = list(pairwise([scope.after_tick, *split_ticks, through_tick]))
@@ -304,7 +310,7 @@ class ShardScanner:
         self,
         scope: RowScope,
         shard_id: int,
-        scan: _Scan,
+        scan: _DistributedScan,
         max_payload_bytes: int,
         tick_range: tuple[int, int],
         node_id: str | None,
@@ -348,7 +354,7 @@ class ShardScanner:
             max_row_count = min(math.ceil(growth * max_row_count), sys.maxsize)
         return pieces
 
-    async def _fetch_payload(self, scan: _Scan, request: ScanRequest, response: ScanResponse) -> memoryview:
+    async def _fetch_payload(self, scan: _DistributedScan, request: ScanRequest, response: ScanResponse) -> memoryview:
         if response.payload is None:
             # If the node that retains the payload fails, another replica scans the same ticks.
             request = replace(
@@ -359,7 +365,7 @@ class ShardScanner:
         return response.payload
 
     async def _call_replicas(
-        self, scan: _Scan, request: ScanRequest, hedge_after_s: float, node_id: str | None
+        self, scan: _DistributedScan, request: ScanRequest, hedge_after_s: float, node_id: str | None
     ) -> ScanResponse:
         start_time = time.monotonic()
         timeout_s = scan.job.deadline - start_time

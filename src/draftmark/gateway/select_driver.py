@@ -12,15 +12,15 @@ from typing import Any
 
 import pyarrow as pa
 
-from draftmark.fair_share import FairExecutor, ResultT
-from draftmark.query_budget import ByteScope, CpuLimitError, charge_bytes, limit_cpu_time
+from draftmark.arrays.table_sizes import MAX_SLICE_BYTES, measure_decoded_table, measure_table
+from draftmark.concurrency.fair_share import FairExecutor, ResultT
+from draftmark.concurrency.query_budget import ByteScope, CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.execution.executor import execute_select
 from draftmark.sql.execution.results import SelectResult
 from draftmark.sql.execution.row_sources import RowSource
 from draftmark.sql.execution.single_scan import find_single_scan
 from draftmark.sql.planning.plan import SelectPlan
-from draftmark.table_sizes import MAX_SLICE_BYTES, measure_decoded_table, measure_table
 
 MAX_INLINE_GROUP_COUNT = 30_000
 MAX_INLINE_ARRAY_COST_S = 0.01

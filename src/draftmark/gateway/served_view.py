@@ -4,18 +4,18 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
+from draftmark.catalog.replaced_rows import derive_replaced_schema, get_replaced_table_id
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.folding import get_obsolete_tick
 from draftmark.controller.health import TrainingState, assess_training
-from draftmark.controller.view import AppliedDeletions, ControlRecord, Expiry, Manifest, ModelKind, TableView
+from draftmark.controller.view import AppliedDeletions, ControlRecord, Expiry, ModelKind, TableView, ViewManifest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.keyed_estimates import KeyedModelSet, create_copy_conditions
 from draftmark.gateway.runs.run_files import Run
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.model.estimation.table_view import Dictionary
+from draftmark.model.estimation.table_view import MergedDictionary
 from draftmark.model.fitting.learned_controls import LearnedMeasure, copy_learned_columns, list_measures
-from draftmark.replaced_rows import derive_replaced_schema, get_replaced_table_id
 from draftmark.scan.predicates import list_column_conjuncts
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate, RangeCondition
 from draftmark.storage.pruning import can_match
 
@@ -39,7 +39,7 @@ class TableStatistics(NamedTuple):
 
 class _Contents(NamedTuple):
     runs: Sequence[Run]
-    dictionaries: Mapping[str, Dictionary]
+    dictionaries: Mapping[str, MergedDictionary]
     schema: TableSchema | None = None
     model_set: ModelSet | None = None
 
@@ -53,7 +53,10 @@ class TableModels:
     """The runs of one table. Successive views share this object while its files stay the same."""
 
     def __init__(
-        self, digests: tuple[str | None, ...], runs: Sequence[Run], dictionaries: Mapping[str, Dictionary] | None = None
+        self,
+        digests: tuple[str | None, ...],
+        runs: Sequence[Run],
+        dictionaries: Mapping[str, MergedDictionary] | None = None,
     ) -> None:
         self.digests = digests  # For each of the view's models. None means that `runs` lack its rows.
         self._contents = _Contents(runs, dictionaries or {})
@@ -79,7 +82,7 @@ class TableModels:
             self._keyed_set = KeyedModelSet(stored, replaced, conditions)
         return self._keyed_set
 
-    def replace_runs(self, runs: Sequence[Run], dictionaries: Mapping[str, Dictionary]) -> None:
+    def replace_runs(self, runs: Sequence[Run], dictionaries: Mapping[str, MergedDictionary]) -> None:
         """`runs` have the same rows."""
         contents, schema = _Contents(runs, dictionaries), self._contents.schema
         self._contents = contents.bind_schema(schema) if schema else contents
@@ -89,7 +92,7 @@ class TableModels:
 @dataclass(eq=False)
 class LoadedManifest:
     digest: str
-    manifest: Manifest
+    manifest: ViewManifest
     tables: dict[str, TableModels] = field(default_factory=dict)  # By table id, once all of a table's files are open.
     partial_tables: dict[str, TableModels] = field(default_factory=dict)  # They lack rows with known `time_limits`.
     loading_table_ids: set[str] = field(default_factory=set)
@@ -112,7 +115,7 @@ class ServedView:
     _loaded: LoadedManifest
 
     @property
-    def manifest(self) -> Manifest:
+    def manifest(self) -> ViewManifest:
         return self._loaded.manifest
 
     @property

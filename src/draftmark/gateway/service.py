@@ -15,11 +15,14 @@ from typing import Any
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.access import Privilege, Role
+from draftmark.catalog.access import Privilege, Role
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import convert_to_microseconds, format_watermark
+from draftmark.concurrency.fair_share import ResultT
+from draftmark.concurrency.query_budget import QueryBudget, set_deadline
 from draftmark.controller.health import list_under_replicated_shards
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import ResultT
 from draftmark.gateway.admission import BacklogEntry, CapacityLimit, QueryAdmission
 from draftmark.gateway.api import PreparedInsert, QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
@@ -70,16 +73,14 @@ from draftmark.gateway.users import (
 )
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
-from draftmark.heap import trim_heap_periodically
 from draftmark.ingest.admission import BACKLOG_LIMIT, BUSY_BACKLOG_LIMIT
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.routing_history import has_unrecorded_files
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.ingest.writer import BatchWriter
-from draftmark.query_budget import QueryBudget, set_deadline
+from draftmark.process.heap import trim_heap_periodically
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import Problem, describe_training
-from draftmark.schema import TableSchema
 from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.generated_columns import build_check_query, check_inserted_rows
 from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
@@ -103,7 +104,6 @@ from draftmark.sql.planning.planner import SelectPlan, plan_select
 from draftmark.sql.planning.stages import is_export
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import ViewDefinition
-from draftmark.ticks import convert_to_microseconds, format_watermark
 
 DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.

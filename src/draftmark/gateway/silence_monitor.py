@@ -6,11 +6,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.election import select_candidates
 from draftmark.coordinator.context import ProcessContext, ping_node
 from draftmark.coordinator.silent_nodes import LIST_AWAITED_NODES, REPORT_SILENT_NODES
 from draftmark.errors import DraftmarkError
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 CHECK_INTERVAL_S = 0.125
 SILENT_CHECK_COUNT = 8  # Checks are counted in place of time, so a pause of this process counts as one.

@@ -10,6 +10,8 @@ from functools import partial
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.query_budget import CpuLimitError, get_deadline
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import BacklogEntry
 from draftmark.gateway.auditor import Auditor, ServedAnswer
@@ -23,9 +25,7 @@ from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
-from draftmark.query_budget import CpuLimitError, get_deadline
 from draftmark.scan.preview import Preview
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate, RowOrder
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.projection import GroupSelector

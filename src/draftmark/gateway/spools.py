@@ -8,11 +8,11 @@ from tempfile import SpooledTemporaryFile
 import numpy as np
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrays.arrow_streams import encode_stream
+from draftmark.arrays.table_sizes import slice_table
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.query_budget import check_budget
 from draftmark.scan.preview import Preview, find_first_rows
-from draftmark.table_sizes import slice_table
 
 RUN_BYTES = 32 << 20  # Sorted in memory.
 MAX_MERGED_RUN_COUNT = 64

@@ -7,12 +7,12 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.records import encode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import User
 from draftmark.gateway.users import require_privilege
-from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import CreateView, DropView, RenameTable, Select
 from draftmark.sql.parsing.tokens import check_limit

@@ -11,6 +11,8 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import format_watermark, parse_watermark
 from draftmark.coordinator.base import ABSENT_ENTRY, MAX_TRANSACTION_KEY_COUNT, Coordinator
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
@@ -21,12 +23,10 @@ from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.sql_views import encode_view
 from draftmark.gateway.users import require_creator
 from draftmark.gateway.view_cache import ViewCache
-from draftmark.schema import TableSchema
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.statements import ReplaceTable
 from draftmark.sql.parsing.table_definitions import copy_definition
 from draftmark.sql.parsing.tokens import check_limit
-from draftmark.ticks import format_watermark, parse_watermark
 
 MAX_DEPENDENT_VIEW_COUNT = 100  # They change in the same transaction.
 

@@ -10,10 +10,10 @@ import msgspec
 import pyarrow as pa
 from scramp import ScramException, ScramMechanism
 
-from draftmark.access import PRIVILEGES, ROLES, Grants, Privilege, Role
+from draftmark.catalog.access import PRIVILEGES, ROLES, Grants, Privilege, Role
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import ScramCredentials, User, UserSettings
-from draftmark.schema import TableSchema
 
 ADMIN_USER_NAME = "draftmark"
 SCRAM_ITERATION_COUNT = 4096

@@ -10,10 +10,14 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
+from draftmark.catalog.replaced_rows import get_replaced_table_id
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import format_watermark
+from draftmark.concurrency.tasks import Signal, cancel_tasks, restart_on_failure, wait_for_first_success
 from draftmark.controller.model_messages import ControllerReport, GatewayReport
 from draftmark.controller.recovery import OFFER_MANIFEST
 from draftmark.controller.view import VIEW_KEY, ModelKind, ViewRecord, decode_view, encode_view
-from draftmark.coordinator.base import Coordinator, Entry
+from draftmark.coordinator.base import Coordinator, VersionedValue
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -26,11 +30,7 @@ from draftmark.gateway.silence_monitor import SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
 from draftmark.gateway.witness_reader import WitnessReader
 from draftmark.gateway.workload import WorkloadReporter
-from draftmark.replaced_rows import get_replaced_table_id
-from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
-from draftmark.tasks import Signal, cancel_tasks, restart_on_failure, wait_for_first_success
-from draftmark.ticks import format_watermark
 
 logger = logging.getLogger(__name__)
 
@@ -303,7 +303,7 @@ class ViewCache:
         if not loaded.loading_table_ids:
             self._link.send_report()
 
-    def _observe_entry(self, entry: Entry) -> None:
+    def _observe_entry(self, entry: VersionedValue) -> None:
         if self._published is None or entry.revision > self._published[1]:
             self._published = (decode_view(entry.value, ViewRecord), entry.revision)
             self._has_work.set()

@@ -4,11 +4,11 @@ import logging
 import time
 from collections.abc import Iterable
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.served_view import ServedView
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
-from draftmark.storage_types import StorageType
 
 MAX_WARMUP_DURATION_S = 2.0
 

@@ -5,12 +5,12 @@ import math
 import random
 import time
 
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel, wait_for_first_success
 from draftmark.controller.view import ViewRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.witnesses import CONFIRM_VIEW, READ_WITNESS, WITNESS_LEASE_S
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.watermark import ClockReading
-from draftmark.tasks import cancel_tasks, gather_or_cancel, wait_for_first_success
 
 _RENEWAL_INTERVAL_S = 0.35
 _MIN_READ_INTERVAL_S = 0.05

@@ -4,12 +4,12 @@ import asyncio
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.controller.model_messages import REPORT_DEMAND, ControlDemand
 from draftmark.coordinator.context import ProcessContext
 from draftmark.gateway.query_shapes import list_controls
 from draftmark.gateway.served_view import ServedView
 from draftmark.model.fitting.learned_controls import Control
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 
 _REPORT_INTERVAL_S = 1.0

@@ -7,10 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.arrays.table_sizes import split_by_bytes
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.splitting import Chunk
 from draftmark.storage.commands import Routing
-from draftmark.table_sizes import split_by_bytes
 
 MAX_ENCODED_BATCH_BYTES = 1 << 30
 MAX_PIECE_BYTES = 48 << 20  # A log entry has at most 64 MiB.

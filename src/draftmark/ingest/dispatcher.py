@@ -12,14 +12,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import restart_on_failure, wait_for_result
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.outbox import MAX_SHARED_COMMAND_BYTES, EntryWindow, ShardOutbox
 from draftmark.ingest.pacing import MAX_DELAY_S, RoundPacer
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
-from draftmark.schema import TableSchema
 from draftmark.storage.commands import AppendRows, Command, Result, RowsAppended
-from draftmark.tasks import restart_on_failure, wait_for_result
 
 logger = logging.getLogger(__name__)
 

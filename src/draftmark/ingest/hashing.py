@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 from draftmark.storage.column_buffers import combine_column, view_buffer, view_column
 
 SLOT_COUNT = 1 << 16

@@ -5,11 +5,11 @@ A piece carries its own key. Restored rows do not, nor do those that version 0.3
 
 import numpy as np
 
+from draftmark.concurrency.tasks import gather_bounded
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.replication.lost_keys import MIN_KEY_COPY_COUNT
 from draftmark.storage.commands import ImportRecords, encode_entry
-from draftmark.tasks import gather_bounded
 
 _WRITE_TIMEOUT_S = 30.0
 _RECORDS_PER_ENTRY = 50_000

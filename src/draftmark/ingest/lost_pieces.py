@@ -14,12 +14,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.table_records import get_deletion_key
 from draftmark.ingest.chunk_sizes import list_chunks
 from draftmark.ingest.splitting import Chunk
 from draftmark.replication.override import LostTicks
-from draftmark.schema import TableSchema
 from draftmark.storage.commands import BATCH_ID_BYTES, AddTombstone, Routing, StoredKey, decode_entry
 from draftmark.storage.shard_state import BATCH_RETENTION_US, HOUR_US, LOST_KEYS_ID
 

@@ -2,8 +2,8 @@
 
 import msgspec
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.rpc import Method
-from draftmark.schema import TableSchema
 from draftmark.storage.shard_store import TableState
 
 

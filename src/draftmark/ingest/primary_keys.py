@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.schema import PrimaryKey
 from draftmark.ingest.hashing import hash_values
-from draftmark.schema import PrimaryKey
 from draftmark.sql.arrays import encode_groups
 from draftmark.storage.column_buffers import combine_column, view_column
 from draftmark.storage.column_filters import ValueFilter

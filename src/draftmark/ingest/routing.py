@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from draftmark.ingest.hashing import SLOT_COUNT, mix_bits
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 # Ratios of the fullest shard's load to the mean: balancing starts above the first and stops at the second.
 MAX_IMBALANCE = 1.5

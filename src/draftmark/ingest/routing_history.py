@@ -12,12 +12,12 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 import msgspec
 import numpy as np
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT, Coordinator
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import ROUTING_PREFIX, get_retired_key
 from draftmark.ingest.hashing import SLOT_COUNT
 from draftmark.ingest.routing import RoutingMap
-from draftmark.schema import TableSchema
 from draftmark.storage.shard_state import BATCH_RETENTION_US, HOUR_US
 
 REUSABLE_VERSION_COUNT = 16  # A gateway selects one of the newest versions,

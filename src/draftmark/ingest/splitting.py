@@ -7,11 +7,11 @@ import numpy as np
 import pyarrow as pa
 import zstandard
 
-from draftmark.schema import TableSchema
-from draftmark.sorting import sort_by_key
+from draftmark.arrays.sorting import sort_by_key
+from draftmark.arrays.table_sizes import combine_column, compact_dictionary
+from draftmark.catalog.schema import TableSchema
 from draftmark.storage.commands import AppendRows, Piece
 from draftmark.storage.row_blocks import encode_blocks
-from draftmark.table_sizes import combine_column, compact_dictionary
 
 _MAX_UNCOMPACTED_BYTES = 1 << 20
 _MIN_COMPRESSED_COLUMN_BYTES = 2048  # Below this, the fixed cost of a zstd frame dominates.

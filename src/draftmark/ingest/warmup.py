@@ -5,16 +5,16 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.ingest.hashing import SLOT_COUNT, compute_digest, compute_slots
 from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.packing.block_kernels import encode_numbers
 from draftmark.packing.segment_kernels import RowGroups, compute_ordinal, decode_cells, decode_numbers, filter_rows
-from draftmark.schema import Column, TableSchema
 from draftmark.storage.column_buffers import view_column
 from draftmark.storage.row_blocks import decode_blocks
-from draftmark.storage.shard_state import RowBlock
+from draftmark.storage.shard_state import TickBlock
 
 
 def compile_ingest_kernels() -> None:
@@ -27,7 +27,7 @@ def compile_ingest_kernels() -> None:
     add_slot_counts(np.zeros(SLOT_COUNT, np.int64), slots)
     route_rows = partial(Router(RoutingMap((0,))).route_rows, slots, b"")
     command, _ = split_chunks(schema, [Chunk(b"", 0, rows, 0, route_rows)])[0]
-    decode_blocks(schema, [RowBlock(1, rows.num_rows, command.columns)], rows.column_names)
+    decode_blocks(schema, [TickBlock(1, rows.num_rows, command.columns)], rows.column_names)
     indices, is_valid, _, _ = view_column(rows["key"].chunk(0))
     encode_numbers(indices, is_valid, False, np.zeros(1, np.uint32), np.arange(2))
 

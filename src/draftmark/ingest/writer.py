@@ -16,6 +16,9 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES
+from draftmark.concurrency.tasks import wait_for_result
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TOPOLOGY_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -48,7 +51,6 @@ from draftmark.ingest.splitting import Chunk
 from draftmark.replication.client import ShardClient
 from draftmark.replication.lost_keys import list_shards_with_lost_keys
 from draftmark.replication.override import list_affecting_losses, list_lost_ticks, list_unrecorded_overrides
-from draftmark.schema import TableSchema
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import (
     BATCH_ID_BYTES,
@@ -72,8 +74,6 @@ from draftmark.storage.commands import (
     TooManyBatches,
 )
 from draftmark.storage.shard_state import ABANDONED_TICK, LOST_TICK, MAX_TICK, UNKNOWN_DIGEST, is_same_digest
-from draftmark.storage_types import ARROW_TYPES
-from draftmark.tasks import wait_for_result
 
 CHUNK_BYTES = 8 << 20
 MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.

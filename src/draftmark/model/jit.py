@@ -4,7 +4,7 @@ from typing import Any
 
 from numba.extending import register_jitable
 
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 # Without reference counting, passing and slicing arrays costs nothing, but no array can be allocated.
 # The fast-math flags allow vectorized sums but keep infinities, which encode NULL.

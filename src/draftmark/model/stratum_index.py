@@ -25,7 +25,7 @@ def _compute_keys(codes: Codes) -> np.ndarray:
     return keys
 
 
-class StratumIndex:
+class StratumNumbering:
     """The distinct strata `codes` get the first ids."""
 
     def __init__(self, codes: np.ndarray) -> None:

@@ -3,7 +3,8 @@
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis, encode_synopsis
 from draftmark.model.container import pack_arrays, unpack_arrays
 from draftmark.model.estimation.model_set import ModelSet
@@ -11,7 +12,6 @@ from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.table import fit_table
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
     And,

@@ -17,6 +17,7 @@ import pyarrow as pa
 import xxhash
 import zstandard
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
@@ -25,7 +26,6 @@ from draftmark.node.replica_host import ReplicaHost
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import LostTicks, list_affecting_losses, list_lost_ticks
 from draftmark.rpc import Method
-from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation, parse_checksum
 from draftmark.storage.backup_rows import encode_parquet_files, read_batch
 from draftmark.storage.batch_archive import compute_restore_tag, pack_records, view_restore_tags

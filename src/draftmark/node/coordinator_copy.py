@@ -11,12 +11,13 @@ from pathlib import Path
 import msgspec
 import xxhash
 
+from draftmark.concurrency.tasks import Signal, cancel_tasks
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator.base import (
     ABSENT_ENTRY,
     INCARNATION_KEY,
-    Entry,
     Snapshot,
+    VersionedValue,
     require_incarnation,
     throttle_watch,
 )
@@ -44,7 +45,6 @@ from draftmark.node.data_directory import DataDirectory
 from draftmark.node.registration import is_directory_current
 from draftmark.rpc import Empty
 from draftmark.storage.files import run_disk_io, write_file_atomically
-from draftmark.tasks import Signal, cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -67,7 +67,7 @@ def read_shard_records(path: Path) -> ShardRecords | None:
     return records if is_valid else None
 
 
-def _build_records(incarnation: bytes, entries: dict[str, Entry]) -> ShardRecords:
+def _build_records(incarnation: bytes, entries: dict[str, VersionedValue]) -> ShardRecords:
     content = msgspec.msgpack.encode((incarnation, sorted(entries.items())))
     return ShardRecords(incarnation, entries, checksum=xxhash.xxh3_64_intdigest(content))
 
@@ -91,7 +91,7 @@ def read_versioned_copy(path: Path) -> tuple[Snapshot, bool]:
     return Snapshot(), False
 
 
-async def require_copy_revision(context: ProcessContext, entry: Entry | None, copy_revision: int) -> None:
+async def require_copy_revision(context: ProcessContext, entry: VersionedValue | None, copy_revision: int) -> None:
     """`entry` is this node's under COPY_REVISIONS_PREFIX."""
     if (decode_record(entry.value, int) if entry else 0) < copy_revision:
         evidence = f"{context.process_name} has a copy of revision {copy_revision}"
@@ -252,7 +252,7 @@ class _ViewFile:
             if self._stored_tick < tick:
                 tick, view = self._newest
                 path = self._context.node_config.data_directory / VIEW_RECORD_NAME
-                await _write_records(path, _build_records(self._incarnation, {VIEW_KEY: Entry(view, 0)}))
+                await _write_records(path, _build_records(self._incarnation, {VIEW_KEY: VersionedValue(view, 0)}))
                 self._stored_tick = tick
         await asyncio.sleep(lease_expiry_s - time.monotonic())
         return Empty()
@@ -308,7 +308,7 @@ def register_acceptance_service(context: ProcessContext, directory: DataDirector
     context.rpc_server.register(ACCEPT_COORDINATOR, accept_coordinator)
 
 
-async def _wait_for_entry(context: ProcessContext, key: str) -> Entry:
+async def _wait_for_entry(context: ProcessContext, key: str) -> VersionedValue:
     while True:
         with contextlib.suppress(DraftmarkError):
             return await context.coordinator.read_entry(key) or ABSENT_ENTRY

@@ -11,11 +11,11 @@ import xxhash
 
 from draftmark.controller.clock import BOOT_ID
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import LATEST_FORMATS, get_active_formats
+from draftmark.process.formats import LATEST_FORMATS, get_active_formats
 from draftmark.storage.files import create_directory, sync_directory, write_file_atomically
 
 
-class Identity(msgspec.Struct, frozen=True):
+class NodeIdentity(msgspec.Struct, frozen=True):
     format_version: int  # 1 has the same layout as 2. The releases that write it refuse any other.
     cluster_id: str
     node_id: str
@@ -118,16 +118,16 @@ class DataDirectory:
         status = (self.path / "lock").stat()
         return f"{BOOT_ID}/{status.st_dev}/{status.st_ino}"
 
-    def read_identity(self) -> Identity | None:
+    def read_identity(self) -> NodeIdentity | None:
         try:
-            return msgspec.json.decode(self._identity_path.read_bytes(), type=Identity)
+            return msgspec.json.decode(self._identity_path.read_bytes(), type=NodeIdentity)
         except (FileNotFoundError, NotADirectoryError, ValueError):
             return None
 
     def verify_identity(self, cluster_id: str, node_id: str) -> None:
         """Refuse a directory of another node or cluster, or of a later format version. Write nothing."""
-        expected, actual = Identity(LATEST_FORMATS.data_directory, cluster_id, node_id), self.read_identity()
-        if actual and actual != Identity(min(actual.format_version, expected.format_version), cluster_id, node_id):
+        expected, actual = NodeIdentity(LATEST_FORMATS.data_directory, cluster_id, node_id), self.read_identity()
+        if actual and actual != NodeIdentity(min(actual.format_version, expected.format_version), cluster_id, node_id):
             raise DraftmarkError(
                 ErrorCode.INVALID_REQUEST, f"data_directory {self.path} belongs to {actual}, expected {expected}"
             )
@@ -138,7 +138,7 @@ class DataDirectory:
         if (actual := self.read_identity()) is None:
             self.mark_replicas_damaged()
             self.mark_unverified()
-        if actual != (expected := Identity(get_active_formats().data_directory, cluster_id, node_id)):
+        if actual != (expected := NodeIdentity(get_active_formats().data_directory, cluster_id, node_id)):
             write_file_atomically(self._identity_path, msgspec.json.encode(expected))
 
     def mark_unverified(self) -> None:

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.deltas import LAG_TIMEOUT_S
 from draftmark.controller.election import select_candidates
 from draftmark.controller.model_messages import BuildModelRequest, ShardRows
@@ -19,7 +20,6 @@ from draftmark.replication.client import ShardClient
 from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 _HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
 _GROUP_HEDGE_AFTER_S = 5.0  # On many hosts, a new merger first opens hundreds of connections.

@@ -7,19 +7,19 @@ from dataclasses import dataclass, field
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrays.arrow_streams import encode_stream
+from draftmark.arrays.table_sizes import combine_column, measure_row_texts, split_by_bytes
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import QueryBudget, check_budget
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor
 from draftmark.node.replica_host import ReplicaHost
-from draftmark.query_budget import QueryBudget, check_budget
 from draftmark.rpc import Method
 from draftmark.scan.predicates import collect_columns, match_rows, split_off_expressions
 from draftmark.scan.preview import create_preview_schema
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Predicate
 from draftmark.storage.shard_store import ShardStore
-from draftmark.table_sizes import combine_column, measure_row_texts, split_by_bytes
 
 PAGE_BYTES = 1 << 20
 

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.model_messages import BuildResult
 from draftmark.controller.remote_tasks import run_remote_task
 from draftmark.coordinator.context import ProcessContext
@@ -15,7 +16,6 @@ from draftmark.errors import DraftmarkError
 from draftmark.node.report_messages import ASSEMBLE_FILE, AssembleRequest
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import TARGET_COPY_COUNT, FileDistributor, get_node_address
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 

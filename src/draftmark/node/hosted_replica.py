@@ -13,6 +13,7 @@ from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any, cast
 
+from draftmark.concurrency.tasks import ExpiringLock
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key, get_shard_key
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -33,7 +34,6 @@ from draftmark.storage.disk_space import DiskSpace, Reserve, has_bulk_data, is_d
 from draftmark.storage.files import run_disk_io
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord
-from draftmark.tasks import ExpiringLock
 
 logger = logging.getLogger(__name__)
 

@@ -6,8 +6,7 @@ import uuid
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from draftmark.config import NodeConfig
-from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Entry, Snapshot
+from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Snapshot, VersionedValue
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.incarnations import (
     commit_upgrade,
@@ -33,7 +32,6 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.versions import require_stopped_cluster
 from draftmark.errors import DraftmarkError
-from draftmark.formats import FORMAT_VERSION
 from draftmark.node.coordinator_copy import (
     NODE_RECORDS_NAME,
     VIEW_RECORD_NAME,
@@ -43,6 +41,8 @@ from draftmark.node.coordinator_copy import (
     require_copy_revision,
 )
 from draftmark.node.data_directory import DataDirectory
+from draftmark.process.config import NodeConfig
+from draftmark.process.formats import FORMAT_VERSION
 from draftmark.replication.earlier_overrides import record_earlier_overrides
 from draftmark.rpc import Empty, RpcServer, format_address
 from draftmark.storage.commands import CloseTick, decode_entry
@@ -58,11 +58,13 @@ _RETRY_DELAY_S = 0.5
 
 
 async def create_or_join_cluster(
-    coordinator: Coordinator, empty_node_id: str = "", upgrade: Callable[[Entry], Awaitable[None]] | None = None
+    coordinator: Coordinator,
+    empty_node_id: str = "",
+    upgrade: Callable[[VersionedValue], Awaitable[None]] | None = None,
 ) -> bytes:
     """Return the incarnation. An empty coordinator gets a new cluster, unless other nodes wait for its rebuild."""
 
-    async def create_cluster(incarnation: Entry | None) -> None:
+    async def create_cluster(incarnation: VersionedValue | None) -> None:
         if incarnation:
             return await upgrade(incarnation) if upgrade else None
         keys = await coordinator.list_keys(WAITING_NODES_PREFIX)
@@ -75,7 +77,7 @@ async def create_or_join_cluster(
                 keys[0].removeprefix(WAITING_NODES_PREFIX),
             )
         else:
-            await commit_upgrade(coordinator, Entry(uuid.uuid4().hex.encode(), 0))
+            await commit_upgrade(coordinator, VersionedValue(uuid.uuid4().hex.encode(), 0))
 
     return await wait_for_incarnation(coordinator, create_cluster)
 
@@ -83,7 +85,7 @@ async def create_or_join_cluster(
 async def join_cluster(config: NodeConfig, directory: DataDirectory, coordinator: Coordinator) -> bytes:
     """Like `create_or_join_cluster`, but a node that has been in a cluster waits for an empty coordinator's rebuild."""
 
-    async def upgrade_cluster(incarnation: Entry) -> None:
+    async def upgrade_cluster(incarnation: VersionedValue) -> None:
         heartbeat_revision = await require_stopped_cluster(config, coordinator, incarnation)
         await record_earlier_overrides(coordinator, incarnation)
         await commit_upgrade(coordinator, incarnation, heartbeat_revision)
@@ -102,7 +104,7 @@ async def join_cluster(config: NodeConfig, directory: DataDirectory, coordinator
         if (entry := await coordinator.read_entry(key)) is None or entry.value != record:
             await coordinator.commit_transaction({INCARNATION_KEY: 0}, {key: record})
 
-    async def prepare_coordinator(incarnation: Entry | None) -> None:
+    async def prepare_coordinator(incarnation: VersionedValue | None) -> None:
         if incarnation is None:
             await offer_inventory()
         else:
@@ -171,7 +173,7 @@ def _register_methods(server: RpcServer, inventory: NodeInventory, copy: Snapsho
     async def get_inventory(_: Empty) -> NodeInventory:
         return inventory
 
-    async def get_entries(start: int) -> dict[str, Entry]:
+    async def get_entries(start: int) -> dict[str, VersionedValue]:
         return dict(entries[start : start + _COPY_PAGE_KEY_COUNT])
 
     server.register(READ_INVENTORY, get_inventory)

@@ -9,8 +9,8 @@ from weakref import WeakKeyDictionary
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.schema import PrimaryKey, TableSchema
 from draftmark.ingest.primary_keys import hash_keys
-from draftmark.schema import PrimaryKey, TableSchema
 from draftmark.storage.column_filters import ColumnFilter, ValueFilter, view_integers
 from draftmark.storage.data_files import DamagedFileError, DataFile
 from draftmark.storage.key_index import search_key_index, write_key_index

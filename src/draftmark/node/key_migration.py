@@ -7,6 +7,7 @@ from itertools import chain
 
 import numpy as np
 
+from draftmark.concurrency.tasks import gather_bounded
 from draftmark.controller.election import Term
 from draftmark.controller.health import read_published_manifest
 from draftmark.coordinator.context import ProcessContext
@@ -20,7 +21,6 @@ from draftmark.rpc import Empty, Method
 from draftmark.storage.batch_archive import pack_records
 from draftmark.storage.commands import CloseTick, encode_entry
 from draftmark.storage.shard_state import MIN_OWNER_TAG
-from draftmark.tasks import gather_bounded
 
 logger = logging.getLogger(__name__)
 

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from draftmark.concurrency.tasks import ExpiringLock, gather_bounded, gather_or_cancel
 from draftmark.controller.deletions import read_deletion_record
 from draftmark.controller.key_limit import sketch_keys
 from draftmark.controller.model_messages import (
@@ -28,7 +29,6 @@ from draftmark.controller.model_messages import (
 from draftmark.controller.remote_tasks import OutputReceiver
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.heap import trim_heap
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.learned_controls import list_set_columns
@@ -44,12 +44,12 @@ from draftmark.node.report_collector import ReportCollector
 from draftmark.node.report_messages import AssembleRequest, FitTask, PilotTask
 from draftmark.node.training_memory import MemoryBudget, estimate_task_bytes, is_rebuild
 from draftmark.node.training_threads import create_delta_executors, create_training_executor
-from draftmark.stage_timer import StageTimer
+from draftmark.process.heap import trim_heap
+from draftmark.process.stage_timer import StageTimer
 from draftmark.storage.commands import AddTombstone, decode_entry
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
 from draftmark.storage.tombstones import find_deleted_rows
-from draftmark.tasks import ExpiringLock, gather_bounded, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 

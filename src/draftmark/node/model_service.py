@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+from draftmark.concurrency.tasks import ExpiringLock
 from draftmark.controller.model_messages import (
     BUILD_MODEL,
     CANCEL_JOB,
@@ -44,7 +45,6 @@ from draftmark.storage.model_transfer import (
     compute_copy_timeout_s,
     slice_chunk,
 )
-from draftmark.tasks import ExpiringLock
 
 ResultT = TypeVar("ResultT")
 

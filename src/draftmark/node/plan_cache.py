@@ -2,12 +2,12 @@
 
 import asyncio
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.fitting.messages import SharedPlan, decode_plan
 from draftmark.model.fitting.reports import create_initial_plan
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDownload
 

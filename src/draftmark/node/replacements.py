@@ -12,10 +12,8 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.ingest.primary_keys import find_losing_rows, find_repeated_keys, hash_keys
-from draftmark.node.key_lookup import KeyLookup
-from draftmark.node.replica_host import ReplicaHost
-from draftmark.replaced_rows import (
+from draftmark.arrays.table_sizes import combine_column, compact_dictionary, measure_row_texts, split_by_bytes
+from draftmark.catalog.replaced_rows import (
     DELETION_COLUMN,
     REPLACED_TICK_COLUMN,
     SEQUENCE_COLUMN,
@@ -23,15 +21,17 @@ from draftmark.replaced_rows import (
     derive_replaced_schema,
     get_lookup_column,
 )
-from draftmark.schema import TableSchema
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_or_cancel
+from draftmark.ingest.primary_keys import find_losing_rows, find_repeated_keys, hash_keys
+from draftmark.node.key_lookup import KeyLookup
+from draftmark.node.replica_host import ReplicaHost
 from draftmark.storage.column_filters import ColumnFilter, ValueFilter, view_integers
 from draftmark.storage.commands import AppendReplacedRows, encode_entry
 from draftmark.storage.row_blocks import encode_blocks
 from draftmark.storage.segments import FilterSegment, apply_filters
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
-from draftmark.table_sizes import combine_column, compact_dictionary, measure_row_texts, split_by_bytes
-from draftmark.tasks import gather_or_cancel
 
 _MAX_ENTRY_BYTES = 8 << 20  # Of decoded values.
 

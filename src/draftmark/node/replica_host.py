@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass, field
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.incarnations import parse_incarnation
 from draftmark.coordinator.member_monitor import MemberMonitor
@@ -38,7 +39,6 @@ from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord, recover_segments
-from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 

@@ -6,16 +6,16 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 
+from draftmark.concurrency.tasks import gather_bounded, gather_or_cancel
 from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT, BuildModelRequest, ShardRows
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
 from draftmark.coordinator.context import ProcessContext, ping_node
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.node.report_messages import BUILD_REPORT, ReportRequest, ReportTask, RowSource
+from draftmark.node.report_messages import BUILD_REPORT, ReportRequest, ReportSource, ReportTask
 from draftmark.node.shard_groups import Group, group_sources, list_primary_nodes
 from draftmark.node.training_memory import estimate_task_bytes, is_rebuild
 from draftmark.node.training_threads import count_training_slots
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
-from draftmark.tasks import gather_bounded, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +51,7 @@ class ReportCollector:
             node_ids = [node_id for node_id in node_ids if node_id not in self._suspects] or node_ids or [""]
             node_ids = [node_id for node_id in node_ids if node_id in primary_ids] or node_ids
             node_ids = [node_id for node_id in node_ids if node_id not in avoided_ids] or node_ids
-            candidates.append([RowSource(node_id, rows) for node_id in node_ids])
+            candidates.append([ReportSource(node_id, rows) for node_id in node_ids])
         hosts = defaultdict(str, {node_id: node.host_id for node_id, node in topology.nodes.items()})
         controller_id = topology.controller.node_id if topology.controller else ""
         # This host's slot count stands for every host's. It sets only the number of reports.
@@ -87,7 +87,7 @@ class ReportCollector:
             for round_index in range(_REPLICA_ROUND_COUNT):
                 await asyncio.sleep(round_index)
                 for node_id in self._list_replicas(rows.shard_id):
-                    if not (error := await fetch_report((RowSource(node_id, rows),))):
+                    if not (error := await fetch_report((ReportSource(node_id, rows),))):
                         return
                     cause = error.message
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {rows.shard_id}: {cause}")

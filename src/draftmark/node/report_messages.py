@@ -31,7 +31,7 @@ class DeltaRequest(msgspec.Struct, frozen=True):
     is_large: bool
 
 
-class RowSource(msgspec.Struct, frozen=True):
+class ReportSource(msgspec.Struct, frozen=True):
     node_id: str
     rows: ShardRows
 
@@ -50,7 +50,7 @@ class ReportRequest(msgspec.Struct, frozen=True):
 
     task_id: str
     output_address: str
-    sources: tuple[RowSource, ...]  # On one host. The first is on the node that receives the request.
+    sources: tuple[ReportSource, ...]  # On one host. The first is on the node that receives the request.
     task: ReportTask
     queue: TrainingQueue
     is_small: bool  # The task has its own slots, so that it does not wait for another table's bulk load.

@@ -5,9 +5,9 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.model_messages import BuildResult
 from draftmark.rpc import Empty
-from draftmark.tasks import cancel_tasks
 
 # Longer than a failover, and shorter than the time for which nodes keep a file that no manifest lists.
 _GRACE_PERIOD_S = 30.0

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrays.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _MAX_QUEUED_CHUNK_COUNT = 4

@@ -9,19 +9,19 @@ from contextlib import suppress
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrays.arrow_streams import encode_stream
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.cores import count_usable_cores
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import MemoryPoolError, QueryBudget, check_budget
 from draftmark.coordinator.context import ProcessContext
-from draftmark.cores import count_usable_cores
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.packing.packed_rows import RowChunk, decode_chunk
-from draftmark.query_budget import MemoryPoolError, QueryBudget, check_budget
 from draftmark.rpc import Empty, Method
 from draftmark.scan.aggregate import prefers_packed_rows, scan_rows
 from draftmark.scan.predicates import collect_columns, collect_input_columns, split_off_expressions
 from draftmark.scan.preview import Preview, collect_preview
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.storage.segment_statistics import SegmentStatistics
 from draftmark.storage.shard_store import ShardStore
@@ -79,7 +79,7 @@ SCAN_SHARD = Method("scan_shard", ScanRequest, ScanResponse, "scans")
 CANCEL_SCAN = Method("cancel_scan", bytes, Empty, "scans")
 
 
-class _Scan:
+class _RunningScan:
     """One request in progress."""
 
     def __init__(self, request: ScanRequest, store: ShardStore, node_id: str) -> None:
@@ -174,7 +174,9 @@ class _ScanService:
                 while True:
                     with suppress(MemoryPoolError), QueryBudget(request.user_name, may_exceed_pool=True):
                         store = await self._wait_for_store(request)
-                        return await executor.run_function(_Scan(request, store, self._node_id).run, request.is_cheap)
+                        return await executor.run_function(
+                            _RunningScan(request, store, self._node_id).run, request.is_cheap
+                        )
                     await asyncio.sleep(_MEMORY_RETRY_INTERVAL_S)
         except TimeoutError:
             message = f"the scan of shard-{request.shard_id} exceeded timeout_ms"

@@ -6,7 +6,7 @@ import sys
 from dataclasses import replace
 from functools import partial
 
-from draftmark.config import NodeConfig
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.deletions import prune_deletion_records
 from draftmark.controller.election import Term, run_controller_election
 from draftmark.controller.handover import HandoverMonitor
@@ -30,9 +30,9 @@ from draftmark.node.quota_store import QuotaStore
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
 from draftmark.node.write_service import register_write_service
+from draftmark.process.config import NodeConfig
 from draftmark.storage.disk_space import is_disk_full
 from draftmark.storage.files import run_disk_io
-from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 

@@ -11,10 +11,10 @@ from itertools import islice
 
 from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT
 from draftmark.coordinator.topology import Topology
-from draftmark.node.report_messages import RowSource
+from draftmark.node.report_messages import ReportSource
 
-Group = tuple[RowSource, ...]  # The first source's node trains.
-Candidates = Sequence[Sequence[RowSource]]  # The replicas of each shard, the preferred one first.
+Group = tuple[ReportSource, ...]  # The first source's node trains.
+Candidates = Sequence[Sequence[ReportSource]]  # The replicas of each shard, the preferred one first.
 
 _MIN_GROUP_ROW_COUNT = 2_500_000
 _MIN_SPREAD_HOST_ROW_COUNT = 50_000_000  # With fewer rows on a host, its report is over 1% of their raw bytes.
@@ -43,7 +43,7 @@ def _divide_shards(candidates: Candidates, group_count: int, controller_id: str)
     remaining, groups, task_counts = dict(enumerate(candidates)), [], Counter[str]()
     sizes = [len(candidates[first::group_count]) for first in range(group_count)]
     for size in sizes:
-        own_sources: dict[str, dict[int, RowSource]] = defaultdict(dict)
+        own_sources: dict[str, dict[int, ReportSource]] = defaultdict(dict)
         for index, sources in remaining.items():
             for source in sources:
                 if len(own_sources[source.node_id]) < size:

@@ -16,6 +16,9 @@ from typing import TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.query_budget import QueryBudget
+from draftmark.concurrency.tasks import ExpiringLock, gather_bounded, gather_or_cancel
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.model_messages import CountRowsRequest, ShardRows, TimeLimits, TrainingQueue
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output, write_task_result
@@ -31,20 +34,17 @@ from draftmark.node.report_messages import (
     DeltaRequest,
     FitTask,
     ReportRequest,
+    ReportSource,
     ReportTask,
-    RowSource,
     SendRowsRequest,
 )
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
 from draftmark.node.training_memory import MemoryBudget
 from draftmark.node.training_threads import count_training_slots, create_delta_executors, create_training_executor
-from draftmark.query_budget import QueryBudget
 from draftmark.rpc import Empty
-from draftmark.schema import TableSchema
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_transfer import get_node_address
 from draftmark.storage.shard_store import ShardStore
-from draftmark.tasks import ExpiringLock, gather_bounded, gather_or_cancel
 
 ResultT = TypeVar("ResultT")
 RowFitter = Callable[[Iterator[pa.Table]], bytes]
@@ -194,7 +194,7 @@ class ShardTrainer:
             fit = functools.partial(draw_pilot_report, schema, task.row_count, seed=seed, settings=settings)
         return (lambda chunks: fit(add_learned_values(measures, chunks))) if measures else fit
 
-    async def _read_source(self, source: RowSource, deletion_count: int | None, pipe: RowPipe) -> None:
+    async def _read_source(self, source: ReportSource, deletion_count: int | None, pipe: RowPipe) -> None:
         address = get_node_address(self._context, source.node_id)
         with self._receiver.receive_output(pipe.write_chunk) as task_id:
             request = SendRowsRequest(task_id, self._context.address, source.rows, deletion_count)

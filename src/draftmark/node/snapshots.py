@@ -15,8 +15,8 @@ from draftmark.replication.methods import (
     CLOSE_SNAPSHOT,
     OPEN_SNAPSHOT,
     READ_CHUNK,
-    Chunk,
-    ChunkRequest,
+    SnapshotChunk,
+    SnapshotChunkRequest,
     SnapshotFile,
     SnapshotManifest,
     SnapshotRequest,
@@ -58,7 +58,7 @@ class SnapshotServer:
         self._sessions[request] = _Session(store, paths, files, time.monotonic())
         return SnapshotManifest(state.record.generation, state.epoch, position, list(files))
 
-    async def read_chunk(self, request: ChunkRequest) -> Chunk:
+    async def read_chunk(self, request: SnapshotChunkRequest) -> SnapshotChunk:
         session = self._sessions.get(request.snapshot)
         if session is None or request.file not in session.files:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no open snapshot has the file {request.file.name!r}")
@@ -102,7 +102,7 @@ async def download_snapshot(
         with await run_disk_io(lambda: (staging_directory / file.name).open("wb")) as output:
             for offset in range(0, file.size_bytes, CHUNK_BYTES):
                 claim_bytes(remaining_bytes - offset)
-                data = await _fetch_chunk(rpc_client, address, ChunkRequest(request, file, offset))
+                data = await _fetch_chunk(rpc_client, address, SnapshotChunkRequest(request, file, offset))
                 await run_disk_io(output.write, data)
             await run_disk_io(output.flush)
             await run_disk_io(os.fsync, output.fileno())
@@ -130,7 +130,7 @@ async def download_snapshot(
     return manifest
 
 
-async def _fetch_chunk(rpc_client: RpcClient, address: str, request: ChunkRequest) -> bytes:
+async def _fetch_chunk(rpc_client: RpcClient, address: str, request: SnapshotChunkRequest) -> bytes:
     chunk, file, offset = (
         await rpc_client.call(address, READ_CHUNK, request, _CALL_TIMEOUT_S),
         request.file,
@@ -146,8 +146,8 @@ def _describe_file(path: Path) -> SnapshotFile:
     return SnapshotFile(path.name, status.st_size, status.st_mtime_ns)
 
 
-def _read_chunk(path: Path, offset: int) -> Chunk:
+def _read_chunk(path: Path, offset: int) -> SnapshotChunk:
     with path.open("rb") as file:
         file.seek(offset)
         data = file.read(CHUNK_BYTES)
-    return Chunk(data, compute_checksum(data))
+    return SnapshotChunk(data, compute_checksum(data))

@@ -5,13 +5,13 @@ from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
+from draftmark.concurrency.tasks import Signal
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import compute_default_key_limit
 from draftmark.controller.model_messages import BuildModelRequest, BuildPlan, BuildWindow
 from draftmark.coordinator.context import ProcessContext
-from draftmark.heap import trim_heap
 from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, MAX_SAMPLE_VALUE_COUNT
-from draftmark.tasks import Signal
+from draftmark.process.heap import trim_heap
 
 MEMORY_BYTES_PER_KEY = 512
 

@@ -9,7 +9,6 @@ column of only NULLs has the negated row count and nothing else, for any type.
 
 import numpy as np
 
-from draftmark.kernel_cache import create_kernel_decorator
 from draftmark.packing.run_kernels import (
     align_size,
     compute_max_bytes,
@@ -23,6 +22,7 @@ from draftmark.packing.run_kernels import (
     write_run,
 )
 from draftmark.packing.vectors import compile_leaf_kernel, multiply_and_add
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 DECIMAL_SCALES = (1, 10, 100, 1000, 10_000)
 _SCALE_SAMPLE_COUNT = 16

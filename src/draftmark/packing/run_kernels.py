@@ -18,7 +18,6 @@ import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
 from numpy import int64, uint64
 
-from draftmark.kernel_cache import create_kernel_decorator
 from draftmark.packing.vectors import (
     LANE_COUNT,
     VECTOR_LENGTH,
@@ -27,6 +26,7 @@ from draftmark.packing.vectors import (
     unpack_first_lanes,
     unpack_lanes,
 )
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 _HEADER_BYTES = 16
 _PACKED = 255

@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy import int64, uint64
 
-from draftmark.kernel_cache import create_kernel_decorator
 from draftmark.packing.block_kernels import read_values, unscale_doubles
 from draftmark.packing.vectors import (
     WORD_BIT_COUNT,
@@ -17,6 +16,7 @@ from draftmark.packing.vectors import (
     match_bit_set,
     match_range,
 )
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 MAX_CELL_SPAN = 2**50
 

@@ -8,7 +8,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 LANE_COUNT = 64  # Of a run of 4,033 to 4,096 values.
 VECTOR_LENGTH = 8

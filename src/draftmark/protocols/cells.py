@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numba.cpython.unsafe import numbers as bit_counts
 
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 # The kinds of cells. That of a float is _FLOAT plus its decimal exponent.
 ENCODED, TEXT, NULL, BOOLEAN, _INTEGER, _FLOAT = 0, 1, 2, 3, 4, 16

@@ -13,19 +13,19 @@ from functools import partial
 
 import psutil
 
-from draftmark.config import GatewayConfig
-from draftmark.coordinator.base import REBUILD_INSTRUCTION, Coordinator, Entry
+from draftmark.concurrency.tasks import gather_or_cancel
+from draftmark.coordinator.base import REBUILD_INSTRUCTION, Coordinator, VersionedValue
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.incarnations import parse_incarnation, serve_incarnation, wait_for_incarnation
 from draftmark.coordinator.versions import require_stopped_cluster
 from draftmark.gateway.process_load import LoadTable
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
+from draftmark.process.config import GatewayConfig
+from draftmark.process.tls import create_server_context
 from draftmark.protocols.http.server import HttpServer
 from draftmark.protocols.postgres.server import start_postgres_server
 from draftmark.storage.files import create_directory, run_disk_io
-from draftmark.tasks import gather_or_cancel
-from draftmark.tls import create_server_context
 
 # How long a busy thread can keep the GIL from the event loop each time the loop needs it. The default is 5 ms.
 _SWITCH_INTERVAL_S = 0.0005
@@ -57,7 +57,7 @@ async def join_own_cluster(config: GatewayConfig, coordinator: Coordinator) -> b
     """Wait for the cluster that the cache directory belongs to, not one that an empty node created after a loss."""
     directory = config.cache_directory / "cluster"  # Holds one subdirectory, named by the cluster id.
 
-    async def check_earlier_version(incarnation: Entry | None) -> None:
+    async def check_earlier_version(incarnation: VersionedValue | None) -> None:
         if incarnation is not None:
             await require_stopped_cluster(config, coordinator, incarnation)
 

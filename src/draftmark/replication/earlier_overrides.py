@@ -7,7 +7,8 @@ first. So every earlier override counts for the tables that had keys before 0.4.
 from collections.abc import Mapping
 from itertools import chain
 
-from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Entry
+from draftmark.catalog.schema import TableSchema
+from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, VersionedValue
 from draftmark.coordinator.incarnations import needs_upgrade, parse_format_version, parse_incarnation
 from draftmark.coordinator.records import (
     EPOCHS_PREFIX,
@@ -20,10 +21,9 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.table_records import ROUTING_PREFIX, get_retired_key
 from draftmark.replication.lost_keys import KEY_MIGRATION_TICK_KEY, LOST_KEYS_KEY, MIN_KEY_COPY_COUNT, LostKeys
-from draftmark.schema import TableSchema
 
 
-async def record_earlier_overrides(coordinator: Coordinator, incarnation: Entry) -> None:
+async def record_earlier_overrides(coordinator: Coordinator, incarnation: VersionedValue) -> None:
     """Call it before `commit_upgrade`. Do nothing if INCARNATION_KEY has another revision than `incarnation`."""
     entries = {**await coordinator.read_prefix(TOPOLOGY_PREFIX), INCARNATION_KEY: incarnation}
     for key in (TICK_KEY, *chain.from_iterable(map(_list_map_keys, _list_tables(entries)))):
@@ -32,7 +32,7 @@ async def record_earlier_overrides(coordinator: Coordinator, incarnation: Entry)
         await coordinator.commit_transaction({INCARNATION_KEY: incarnation.revision}, writes)
 
 
-def plan_earlier_overrides(entries: Mapping[str, Entry]) -> dict[str, bytes]:
+def plan_earlier_overrides(entries: Mapping[str, VersionedValue]) -> dict[str, bytes]:
     """Return the writes for a coordinator with `entries`."""
     if not needs_upgrade(entries[INCARNATION_KEY].value):
         return {}
@@ -48,7 +48,7 @@ def plan_earlier_overrides(entries: Mapping[str, Entry]) -> dict[str, bytes]:
     return writes | ({LOST_KEYS_KEY: encode_record(records)} if records else {})
 
 
-def _list_tables(entries: Mapping[str, Entry]) -> list[TableSchema]:
+def _list_tables(entries: Mapping[str, VersionedValue]) -> list[TableSchema]:
     tables = (decode_record(each.value, TableSchema) for key, each in entries.items() if key.startswith(TABLES_PREFIX))
     return [each for each in tables if not each.has_complete_keys]
 
@@ -57,7 +57,7 @@ def _list_map_keys(schema: TableSchema) -> tuple[str, str]:
     return f"{ROUTING_PREFIX}{schema.table_id}/0", get_retired_key(schema.table_id)
 
 
-def _may_have_keys_of_format_1(entries: Mapping[str, Entry], schema: TableSchema) -> bool:
+def _may_have_keys_of_format_1(entries: Mapping[str, VersionedValue], schema: TableSchema) -> bool:
     """The first routing map precedes a table's keys. Only its retirement and a rebuild change its revision."""
     incarnation, (first_map, retired_maps) = entries[INCARNATION_KEY], map(entries.get, _list_map_keys(schema))
     if first_map is None:

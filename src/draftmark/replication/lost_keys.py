@@ -8,11 +8,11 @@ from collections.abc import Iterable
 
 import msgspec
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TOPOLOGY_PREFIX, UNCOPIED_KEYS_KEY, decode_record, encode_record
 from draftmark.coordinator.topology import Topology
 from draftmark.replication.override import list_lost_ticks
-from draftmark.schema import TableSchema
 
 MIN_KEY_COPY_COUNT = 5  # The home included.
 LOST_KEYS_KEY = TOPOLOGY_PREFIX + "lost_keys"

@@ -89,13 +89,13 @@ class SnapshotManifest(msgspec.Struct, frozen=True):
     files: list[SnapshotFile]
 
 
-class ChunkRequest(msgspec.Struct, frozen=True):
+class SnapshotChunkRequest(msgspec.Struct, frozen=True):
     snapshot: SnapshotRequest
     file: SnapshotFile
     offset: int
 
 
-class Chunk(msgspec.Struct, frozen=True):
+class SnapshotChunk(msgspec.Struct, frozen=True):
     data: bytes
     checksum: int
 
@@ -108,5 +108,5 @@ REPORT_NODE = Method("replication.report_node.v3", tuple[str, Registration], Nod
 DESCRIBE_COPY = Method("replication.describe_copy.v1", tuple[str, int], ShardCopy)  # Takes the node and shard ids.
 INSPECT_COPY = Method("replication.inspect_copy.v1", int, CopyContents)  # Takes the shard id.
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
-READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
+READ_CHUNK = Method("replication.read_chunk.v1", SnapshotChunkRequest, SnapshotChunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.records import (
     LOST_TICKS_KEY,
@@ -17,7 +18,6 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import TableSchema
 
 
 class LostTicks(msgspec.Struct, frozen=True):

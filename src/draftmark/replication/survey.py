@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from draftmark.concurrency.tasks import gather_bounded
 from draftmark.coordinator.base import MemberHealth
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
@@ -13,7 +14,6 @@ from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.replication.methods import REPORT_NODE, NodeReport, ReplicaStatus
 from draftmark.replication.placement_rules import REPLICA_COUNT, PlacementRules
-from draftmark.tasks import gather_bounded
 
 # With more at once, calls time out while this process is still opening its connections.
 MAX_STATUS_CALL_COUNT = 64

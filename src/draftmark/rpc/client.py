@@ -12,13 +12,13 @@ from functools import lru_cache
 
 import msgspec
 
-from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import TlsConfig
+from draftmark.process.tls import create_client_context
 from draftmark.rpc.connection import MAX_QUEUED_BYTES, CallerKind, Connection, ErrorBody, encode_body
 from draftmark.rpc.detours import FORWARD_METHODS, Detours, EncodedCall
 from draftmark.rpc.frames import FrameKind, Message, ProtocolError
 from draftmark.rpc.method import Method, RequestT, ResponseT, parse_address
-from draftmark.tls import create_client_context
 
 logger = logging.getLogger(__name__)
 

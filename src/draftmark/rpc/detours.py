@@ -11,10 +11,10 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc.method import PURPOSES, Empty, Method
 from draftmark.rpc.server import RpcServer
-from draftmark.tasks import cancel_tasks
 
 if TYPE_CHECKING:
     from draftmark.rpc.client import RpcClient

@@ -7,12 +7,12 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import TlsConfig
+from draftmark.process.tls import create_server_context
 from draftmark.rpc.connection import MAX_QUEUED_BYTES, NONCE_BYTES, CallerKind, Connection, ErrorBody, encode_body
 from draftmark.rpc.frames import HEADER, FrameKind, Message, ProtocolError
 from draftmark.rpc.method import PURPOSES, Method, RequestT, ResponseT
-from draftmark.tls import create_server_context
 
 logger = logging.getLogger(__name__)
 

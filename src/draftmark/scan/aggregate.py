@@ -14,10 +14,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrays.arrow_streams import encode_stream
+from draftmark.arrays.table_sizes import measure_decoded_array
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES
+from draftmark.concurrency.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import RowChunk, decode_values
-from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.grouping import compute_key, group_by_keys, group_rows
 from draftmark.scan.predicates import collect_columns, collect_input_columns, match_rows
 from draftmark.scan.states import (
@@ -32,7 +35,6 @@ from draftmark.scan.states import (
     select_percentiles,
 )
 from draftmark.scan.value_partitions import match_partition
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     MAX_GROUP_COUNT,
     Aggregation,
@@ -55,8 +57,6 @@ from draftmark.sql.evaluation.row_expressions import collect_expression_columns,
 from draftmark.sql.execution.cell_limit import MAX_CELL_COUNT, check_cell_count
 from draftmark.sql.expressions import SqlType
 from draftmark.sql.planning.predicate_algebra import has_expressions
-from draftmark.storage_types import ARROW_TYPES
-from draftmark.table_sizes import measure_decoded_array
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
 

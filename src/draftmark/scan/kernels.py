@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy import int64, uint64
 
-from draftmark.kernel_cache import create_kernel_decorator
 from draftmark.packing.segment_kernels import Buffers, RowGroups, allocate_buffers, encode_cells, read_selected_values
 from draftmark.packing.vectors import (
     WORD_BIT_COUNT,
@@ -20,6 +19,7 @@ from draftmark.packing.vectors import (
     find_unequal_items,
     intersect_mask,
 )
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 COUNT, SUM, MIN, MAX = range(4)
 # An integer sum is high * 2^40 + low. With at most 2^22 addends at a time, low cannot overflow, and high holds any sum

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import check_budget
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.sql.aggregation import (
     Aggregation,
     And,

@@ -7,15 +7,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import ByteScope, charge_bytes
+from draftmark.arrays.table_sizes import measure_decoded_table
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.query_budget import ByteScope, charge_bytes
 from draftmark.scan.predicates import match_rows
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Predicate, RowOrder
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval
 from draftmark.sql.evaluation.row_expressions import evaluate_rows
 from draftmark.sql.execution.selection import sort_frame
 from draftmark.sql.expressions import Slot, SortKey, SqlType
-from draftmark.table_sizes import measure_decoded_table
 
 PREVIEW_COPY_COUNT = 3  # Encoding and sending a preview, or receiving and combining it, copies it twice.
 

@@ -9,9 +9,10 @@ import pyarrow.compute as pc
 from sqlglot import exp
 from sqlglot.tokens import Token, TokenType
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.binding.binder import Binder
 from draftmark.sql.binding.functions import Clock, build_function
@@ -31,7 +32,6 @@ from draftmark.sql.parsing.query_syntax import QueryConverter
 from draftmark.sql.parsing.token_rewrites import rewrite_tokens
 from draftmark.sql.parsing.tokens import STRING_TYPES, check_limit, fold_identifier, parse_tokens, tokenize_statement
 from draftmark.sql.planning.fixed_point import encode_sortable, remove_decimals
-from draftmark.storage_types import ARROW_TYPES
 
 MAX_EXPRESSION_LENGTH = 2000  # The definition travels with every batch and scan of the table.
 

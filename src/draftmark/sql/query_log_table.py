@@ -1,7 +1,7 @@
 """The definition of draftmark_queries. gateway/query_log.py supplies its rows."""
 
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 
 QUERY_LOG_TABLE = TableSchema(
     "draftmark_queries",

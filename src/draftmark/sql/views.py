@@ -10,14 +10,14 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.parsing.parser import parse_uncached_statement
 from draftmark.sql.parsing.query_syntax import MAX_QUERY_COUNT, select_all_columns
 from draftmark.sql.parsing.statements import CreateView, Select
-from draftmark.sql.parsing.syntax import Literal, Name, Query, Source
+from draftmark.sql.parsing.syntax import FromItem, Literal, Name, Query
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.assignments import describe_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
@@ -50,13 +50,15 @@ def _parse_query(sql: str) -> Query:
     return select.query
 
 
-def _replace_tables(tree: _TreeT, replace_table: Callable[[Source], Source], count_query: Callable[[], None]) -> _TreeT:
+def _replace_tables(
+    tree: _TreeT, replace_table: Callable[[FromItem], FromItem], count_query: Callable[[], None]
+) -> _TreeT:
     def visit(node: Any) -> Any:
         if type(node) is tuple:
             return tuple(map(visit, node))
         if type(node) in (Name, Literal) or not isinstance(node, msgspec.Struct):
             return node
-        if type(node) is Source and node.table_name is not None:
+        if type(node) is FromItem and node.table_name is not None:
             return replace_table(node)
         if type(node) is Query:
             count_query()
@@ -134,13 +136,13 @@ class Relations:
             query_count += 1
             check_limit("the number of subqueries, with those of views", query_count, MAX_QUERY_COUNT)
 
-        def replace_table(source: Source, relation: TableSchema | ViewDefinition) -> Source:
+        def replace_table(source: FromItem, relation: TableSchema | ViewDefinition) -> FromItem:
             if isinstance(relation, TableSchema):
                 table_names[relation.name] = None
                 return replace(source, table_name=relation.name)
             bindings = {binding.name: binding for binding in relation.bindings}
 
-            def replace_bound_table(inner: Source) -> Source:
+            def replace_bound_table(inner: FromItem) -> FromItem:
                 bound = self.get_bound_relation(binding := bindings[inner.table_name or ""])
                 return replace_table(_restore_columns(inner, binding, bound), bound)
 
@@ -157,7 +159,7 @@ class Relations:
 
     def plan_view(self, view: ViewDefinition) -> SelectPlan:
         """Return the plan that `view` would have among these relations, or raise its error."""
-        query = replace(select_all_columns(Source(view.name, table_name=view.name)), limit=Literal(0))
+        query = replace(select_all_columns(FromItem(view.name, table_name=view.name)), limit=Literal(0))
         select = Relations(self.tables, {**self.views, view.name: view}).inline_views(Select(view.name, query))
         schemas, refusals = [self.tables[name] for name in select.query.table_names], []
         for index in range(len(schemas) or 1):  # Any of them may be the main table.
@@ -183,7 +185,7 @@ def _bind_relation(relation: TableSchema | ViewDefinition) -> RelationBinding:
     return RelationBinding(relation.name, _get_relation_id(relation), names)
 
 
-def _restore_columns(source: Source, binding: RelationBinding, relation: TableSchema | ViewDefinition) -> Source:
+def _restore_columns(source: FromItem, binding: RelationBinding, relation: TableSchema | ViewDefinition) -> FromItem:
     """Give `source` the columns that `binding` recorded, under those names, except any that were dropped since."""
     indices = [index for index, name in enumerate(binding.column_names) if name]
     names = dict(zip(indices, filter(None, binding.column_names), strict=True))

@@ -14,7 +14,7 @@ import pyarrow.fs
 import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.s3_client import connect_s3, is_transient_error
+from draftmark.process.s3_client import connect_s3, is_transient_error
 from draftmark.storage.files import create_directory, sync_directory
 
 TEMPORARY_SUFFIX = ".partial"

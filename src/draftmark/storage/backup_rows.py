@@ -6,10 +6,10 @@ from itertools import chain
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from draftmark.column_types import ColumnType
-from draftmark.column_values import decode_values, encode_values
-from draftmark.schema import Column, TableSchema
-from draftmark.table_sizes import combine_column, measure_row_texts, split_by_bytes
+from draftmark.arrays.table_sizes import combine_column, measure_row_texts, split_by_bytes
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.column_values import decode_values, encode_values
+from draftmark.catalog.schema import Column, TableSchema
 
 ROW_GROUP_BYTES = 16 << 20  # Of decoded values. A restore inserts each row group as one batch.
 MAX_FILE_BYTES = 32 << 20  # A file ends with the row group that takes it past this size. Nodes hold whole files.

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import ArchiveInfo, BatchArchive, merge_archives, write_archive
 from draftmark.storage.commands import AddTombstone
 from draftmark.storage.compaction import (
@@ -38,7 +38,7 @@ from draftmark.storage.purging import purge_segments
 from draftmark.storage.row_blocks import decode_block_column, expand_block_ticks
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import LOST_KEYS_ID, LOST_RECORDS_ID, MAX_TICK, FinishedRecord, RowBlock, ShardState
+from draftmark.storage.shard_state import LOST_KEYS_ID, LOST_RECORDS_ID, MAX_TICK, FinishedRecord, ShardState, TickBlock
 
 logger = logging.getLogger(__name__)
 
@@ -163,7 +163,7 @@ def write_checkpoint(
     previous: Checkpoint,
     index: int,
     state: ShardState,
-    new_rows: Mapping[str, tuple[TableSchema, Sequence[RowBlock]]],
+    new_rows: Mapping[str, tuple[TableSchema, Sequence[TickBlock]]],
 ) -> Checkpoint:
     """Add `new_rows` and the finished records of `state` to `previous`, compact, and replace the manifest.
 
@@ -242,7 +242,7 @@ def _record_failure(step_name: str, schema: TableSchema, failures: dict[str, str
         logger.exception(failures[schema.table_id])
 
 
-def split_blocks(blocks: Sequence[RowBlock], max_row_count: int, max_bytes: int) -> Iterator[Sequence[RowBlock]]:
+def split_blocks(blocks: Sequence[TickBlock], max_row_count: int, max_bytes: int) -> Iterator[Sequence[TickBlock]]:
     """Yield consecutive runs of `blocks` that are small enough to decode at once."""
     start = row_count = size_bytes = 0
     for stop, block in enumerate(blocks, 1):

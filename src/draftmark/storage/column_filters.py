@@ -7,7 +7,7 @@ from typing import Protocol
 import numpy as np
 import pyarrow as pa
 
-from draftmark.replaced_rows import SEQUENCE_COLUMN
+from draftmark.catalog.replaced_rows import SEQUENCE_COLUMN
 from draftmark.sql.aggregation import Predicate, RangeCondition
 from draftmark.storage.column_buffers import combine_column, view_column
 

@@ -5,9 +5,9 @@ import threading
 import msgspec
 import zstandard
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import LATEST_FORMATS, get_active_formats
-from draftmark.schema import TableSchema
+from draftmark.process.formats import LATEST_FORMATS, get_active_formats
 from draftmark.sql.aggregation import Predicate
 
 # Earlier formats are subsets. 3 lacks some trailing fields; 2 also tags from 10; 1 also bit-packing and compression.

@@ -8,7 +8,7 @@ from typing import TypeVar
 import numpy as np
 import pyarrow as pa
 
-from draftmark.schema import TableSchema
+from draftmark.catalog.schema import TableSchema
 from draftmark.storage.disk_space import DiskSpace, Reserve
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment

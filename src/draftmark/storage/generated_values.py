@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
 from draftmark.sql.generated_columns import bind_generated_columns

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.errors import DraftmarkError
-from draftmark.tasks import cancel_tasks
 
 ResultT = TypeVar("ResultT")
 

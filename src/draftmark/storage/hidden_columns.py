@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from draftmark.catalog.replaced_rows import SEQUENCE_COLUMN, TICK_COLUMN
+from draftmark.catalog.schema import TableSchema
 from draftmark.packing.block_kernels import encode_numbers
-from draftmark.replaced_rows import SEQUENCE_COLUMN, TICK_COLUMN
-from draftmark.schema import TableSchema
 
 
 def fill_hidden_columns(

@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from draftmark.tasks import wait_for_result
+from draftmark.concurrency.tasks import wait_for_result
 
 _MAX_POLL_INTERVAL_S = 0.1
 # A slow disk must not block the event loop. One thread keeps the operations on a slot in order.

@@ -3,8 +3,8 @@
 import msgspec
 from msgspec.structs import replace
 
-from draftmark.replaced_rows import TICK_COLUMN, derive_replaced_schema
-from draftmark.schema import PrimaryKey
+from draftmark.catalog.replaced_rows import TICK_COLUMN, derive_replaced_schema
+from draftmark.catalog.schema import PrimaryKey
 from draftmark.sql.aggregation import And, RangeCondition
 from draftmark.storage.commands import AddTombstone, AppendReplacedRows
 

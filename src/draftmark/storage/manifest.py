@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 import xxhash
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.formats import LATEST_FORMATS, get_active_formats
-from draftmark.schema import TableSchema
+from draftmark.process.formats import LATEST_FORMATS, get_active_formats
 from draftmark.storage.batch_archive import ArchiveInfo
 from draftmark.storage.data_files import write_durably
 from draftmark.storage.files import sync_directory

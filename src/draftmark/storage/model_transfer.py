@@ -11,15 +11,15 @@ from functools import partial
 import msgspec
 import xxhash
 
-from draftmark.config import NodeConfig
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.config import NodeConfig
 from draftmark.rpc import Empty, Method
 from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_files import Buffer, FileReference, compute_digest
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 

@@ -14,14 +14,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.scan.predicates import collect_columns, match_rows
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import create_table, filter_table
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.data_files import DataFile, FileInfo
 from draftmark.storage.pruning import can_match
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 # Parquet columns are named by position, because a table's column can have any name.
 _TICK_COLUMN = "tick"

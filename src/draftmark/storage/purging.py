@@ -9,14 +9,14 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.schema import TableSchema
+from draftmark.arrays.table_sizes import compact_dictionary
+from draftmark.catalog.schema import TableSchema
 from draftmark.sql.arrays import create_table
 from draftmark.storage.commands import AddTombstone
 from draftmark.storage.disk_space import DiskSpace, Reserve
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
-from draftmark.table_sizes import compact_dictionary
 
 _MIN_CHUNK_ROW_COUNT = 64
 _MAX_CHUNK_ROW_COUNT = 16_384

@@ -10,13 +10,13 @@ from itertools import pairwise
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.block_kernels import decode_column, encode_numbers, encode_text
-from draftmark.schema import TableSchema
 from draftmark.sql.arrays import create_table
 from draftmark.storage.column_buffers import combine_column, view_column
-from draftmark.storage.shard_state import RowBlock
-from draftmark.storage_types import ARROW_TYPES, StorageType
+from draftmark.storage.shard_state import TickBlock
 
 
 def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> list[list[memoryview]]:
@@ -34,17 +34,17 @@ def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> 
     return blocks
 
 
-def expand_block_ticks(blocks: Sequence[RowBlock]) -> np.ndarray:
+def expand_block_ticks(blocks: Sequence[TickBlock]) -> np.ndarray:
     """Return the tick of each new row."""
     return np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
 
 
-def decode_blocks(schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str]) -> pa.Table:
+def decode_blocks(schema: TableSchema, blocks: Sequence[TickBlock], column_names: Sequence[str]) -> pa.Table:
     arrays = [decode_block_column(schema, blocks, name) for name in column_names]
     return create_table(arrays, column_names, sum(block.row_count for block in blocks))
 
 
-def decode_block_column(schema: TableSchema, blocks: Sequence[RowBlock], column_name: str) -> pa.Array:
+def decode_block_column(schema: TableSchema, blocks: Sequence[TickBlock], column_name: str) -> pa.Array:
     """Return the new rows of `blocks` in order. A column that was appended after a block was written is NULL."""
     column = schema.get_column(column_name)
     index = schema.columns.index(column)

@@ -10,20 +10,20 @@ import numpy as np
 import pyarrow as pa
 import zstandard
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import ColumnValues, PackedColumn, RowChunk, decode_values
 from draftmark.packing.segment_kernels import RowGroups, compute_ordinal, filter_rows
 from draftmark.packing.vectors import WORD_BIT_COUNT
-from draftmark.query_budget import check_budget
 from draftmark.scan.predicates import collect_columns, match_rows, match_values, order_conjuncts
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition, TextCondition
 from draftmark.sql.arrays import create_table
 from draftmark.storage.column_filters import ColumnFilter, view_integers
 from draftmark.storage.data_files import DataFile
 from draftmark.storage.pruning import can_match
 from draftmark.storage.segment_format import FORMAT_VERSION, PAGE_BYTES, SLICE_ENTRY_COUNT, Footer
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 _FOOTER_DECODER = msgspec.msgpack.Decoder(Footer)
 _TICK_COLUMN_INDEX = -1

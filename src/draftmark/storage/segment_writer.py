@@ -10,10 +10,11 @@ import pyarrow.compute as pc
 import xxhash
 import zstandard
 
+from draftmark.arrays.sorting import sort_by_key
+from draftmark.arrays.table_sizes import compact_dictionary
+from draftmark.catalog.replaced_rows import get_lookup_column
+from draftmark.catalog.schema import TableSchema
 from draftmark.packing.block_kernels import encode_numbers
-from draftmark.replaced_rows import get_lookup_column
-from draftmark.schema import TableSchema
-from draftmark.sorting import sort_by_key
 from draftmark.storage.column_buffers import view_column
 from draftmark.storage.data_files import write_data_file
 from draftmark.storage.segment_format import (
@@ -25,7 +26,6 @@ from draftmark.storage.segment_format import (
     StoredColumn,
 )
 from draftmark.storage.segments import Segment, SegmentInfo
-from draftmark.table_sizes import compact_dictionary
 
 ROW_GROUP_ROW_COUNT = 4096  # A decoded column of a row group fits in the first-level cache.
 # A larger dictionary is ordered by first use, so that a few row groups need only a few of its slices.

@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.packing.packed_rows import RowChunk, decode_chunk
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
 from draftmark.storage.column_filters import ColumnFilter

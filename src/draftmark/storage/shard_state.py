@@ -21,7 +21,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from draftmark.replaced_rows import get_keyed_table_id, get_replaced_table_id
+from draftmark.catalog.replaced_rows import get_keyed_table_id, get_replaced_table_id
 from draftmark.storage.commands import (
     BATCH_ID_BYTES,
     DIGEST_BYTES,
@@ -112,7 +112,7 @@ class FinishedRecord(NamedTuple):
     expiry_age_us: int
 
 
-class RowBlock(msgspec.Struct, frozen=True, gc=False):
+class TickBlock(msgspec.Struct, frozen=True, gc=False):
     """Encoded rows with one tick. `new_pieces` is None if all are new; otherwise it has (row_count, is_new) pairs."""
 
     tick: int
@@ -171,7 +171,7 @@ class ShardState(msgspec.Struct):
     def copy_state(self) -> "ShardState":
         return ShardState(*map(copy.copy, msgspec.structs.astuple(self)))
 
-    def apply_command(self, command: Command, find_archived_record: FindRecord) -> tuple[Result, RowBlock | None]:
+    def apply_command(self, command: Command, find_archived_record: FindRecord) -> tuple[Result, TickBlock | None]:
         """Return the command's result and the rows that it adds. For FindStoredKey, pass the key archive's lookup."""
         match command:
             case AppendRows():
@@ -209,12 +209,12 @@ class ShardState(msgspec.Struct):
     def _list_stored_ids(self, table_id: str) -> list[str]:
         return [table_id, get_replaced_table_id(table_id)] if table_id in self.keyed_tables else [table_id]
 
-    def _append_replaced_rows(self, command: AppendReplacedRows) -> RowBlock | None:
+    def _append_replaced_rows(self, command: AppendReplacedRows) -> TickBlock | None:
         table_id = get_keyed_table_id(command.schema.table_id)
         if (table := self.keyed_tables.get(table_id, KeyedTable()).add_replaced_rows(command)) is None:
             return None
         self.keyed_tables[table_id] = table
-        return RowBlock(command.tick, command.row_count, command.columns) if command.row_count else None
+        return TickBlock(command.tick, command.row_count, command.columns) if command.row_count else None
 
     def _drop_rows(self, command: DropRows) -> None:
         table_id = command.table_id
@@ -339,7 +339,7 @@ class ShardState(msgspec.Struct):
             )
         return Applied(self.open_tick)
 
-    def _append_rows(self, command: AppendRows) -> tuple[Result, RowBlock | None]:
+    def _append_rows(self, command: AppendRows) -> tuple[Result, TickBlock | None]:
         min_lease_tick = self.closed_tick - LEASE_US
         ticks: list[int | None] = []
         new_pieces, dropped_ticks = [], {}
@@ -373,7 +373,7 @@ class ShardState(msgspec.Struct):
         if row_count == 0 or self.dropped_ticks.get(command.schema.table_id) == MAX_TICK:
             return RowsAppended(ticks, dropped_ticks), None
         is_all_new = all(is_new for _, is_new in new_pieces)
-        block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
+        block = TickBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
         if primary_key := command.schema.primary_key:
             table = self.keyed_tables.get(table_id := command.schema.table_id, KeyedTable())
             self.keyed_tables[table_id] = table.add_rows(block.tick, block.encoded_row_count, primary_key)

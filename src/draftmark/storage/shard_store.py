@@ -14,12 +14,17 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.replaced_rows import (
+    SEQUENCE_COLUMN,
+    derive_replaced_schema,
+    get_replaced_table_id,
+    is_replaced_table,
+)
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import RowChunk, decode_chunk
-from draftmark.query_budget import check_budget
-from draftmark.replaced_rows import SEQUENCE_COLUMN, derive_replaced_schema, get_replaced_table_id, is_replaced_table
 from draftmark.scan.predicates import collect_columns, match_rows, order_conjuncts
-from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
 from draftmark.storage.batch_archive import BatchArchive, pack_records
@@ -54,7 +59,7 @@ from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
 from draftmark.storage.segments import FilterSegment, Segment, apply_filters, limit_chunk_rows
-from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, ShardState, TickBlock
 from draftmark.storage.tombstones import (
     add_tombstone_columns,
     bound_deleted_rows,
@@ -77,8 +82,8 @@ class _TableBuffer:
 
     schema: TableSchema
     complete_after_tick: int
-    flushed: deque[RowBlock] = field(default_factory=deque)
-    unflushed: list[RowBlock] = field(default_factory=list)
+    flushed: deque[TickBlock] = field(default_factory=deque)
+    unflushed: list[TickBlock] = field(default_factory=list)
 
     def evict_blocks(self, through_tick: int) -> None:
         size_bytes = sum(block.size_bytes for block in self.flushed)
@@ -452,7 +457,7 @@ class ShardStore:
         self._reset_state(checkpoint)
         self._notify_tick_waiters()
 
-    def _number_rows(self, schema: TableSchema, block: RowBlock) -> RowBlock:
+    def _number_rows(self, schema: TableSchema, block: TickBlock) -> TickBlock:
         if schema.primary_key is None:
             return block
         stop = self._state.keyed_tables[schema.table_id].next_sequence
@@ -479,7 +484,7 @@ class ShardStore:
 
         return [LiveRowFilter(read_copies)] if segments or blocks else []
 
-    def _buffer_block(self, schema: TableSchema, block: RowBlock) -> None:
+    def _buffer_block(self, schema: TableSchema, block: TickBlock) -> None:
         buffer = self._buffers.get(schema.table_id)
         if buffer is None:
             segments = self._checkpoint.segments.get(schema.table_id)
@@ -490,9 +495,9 @@ class ShardStore:
             buffer.schema = schema
         buffer.unflushed.append(block)
 
-    def _select_rows(self, table_id: str, after_tick: int, through_tick: int) -> tuple[list[Segment], list[RowBlock]]:
+    def _select_rows(self, table_id: str, after_tick: int, through_tick: int) -> tuple[list[Segment], list[TickBlock]]:
         segments = self._checkpoint.segments.get(table_id, [])
-        blocks: list[RowBlock] = []
+        blocks: list[TickBlock] = []
         if buffer := self._buffers.get(table_id):
             blocks = buffer.unflushed
             if after_tick >= buffer.complete_after_tick:
@@ -578,7 +583,7 @@ def _list_tombstone_ids(state: ShardState) -> set[tuple[str, int]]:
 
 def _read_blocks(
     schema: TableSchema,
-    blocks: Sequence[RowBlock],
+    blocks: Sequence[TickBlock],
     column_names: Sequence[str],
     predicate: Predicate,
     tombstones: Sequence[AddTombstone],

@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.scan.predicates import collect_columns, has_expressions, match_rows
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate
 from draftmark.storage.commands import AddTombstone
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from draftmark.replication.disk_monitor import DiskMonitor
 from draftmark.storage.files import run_disk_io
-from draftmark.storage.wal_segment import Segment, SegmentWriter, WalRecord
+from draftmark.storage.wal_segment import SegmentWriter, WalRecord, WalSegment
 
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_SEGMENT_AGE_S = 600.0
@@ -21,7 +21,7 @@ SyncCallback = Callable[[int], None]
 class WriteAheadLog:
     """The queue of unwritten records is bounded by the replication protocol's flow control."""
 
-    def __init__(self, directory: Path, recovered_segments: list[Segment]) -> None:
+    def __init__(self, directory: Path, recovered_segments: list[WalSegment]) -> None:
         self._directory = directory
         self._closed_segments = recovered_segments
         self._sequence = int(recovered_segments[-1].path.stem) if recovered_segments else 0
@@ -94,7 +94,7 @@ class WriteAheadLog:
         self._writer.write_batch(records)
         return time.monotonic() - start_s
 
-    def _index_record(self, record: WalRecord, segment: Segment) -> None:
+    def _index_record(self, record: WalRecord, segment: WalSegment) -> None:
         record.segment = segment
         segment.add_record(record)
         if record.is_evicted:

@@ -23,7 +23,7 @@ _MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX.
 
 
 @dataclass(eq=False)
-class Segment:
+class WalSegment:
     path: Path
     size_bytes: int
     last_indices: dict[int, int] = field(default_factory=dict)  # The highest log index of each shard in it.
@@ -55,7 +55,7 @@ class WalRecord:
     payload: memoryview | None = None
     checksum: int = 0
     offset: int = 0
-    segment: Segment | None = None  # Set once it is fsynced.
+    segment: WalSegment | None = None  # Set once it is fsynced.
     is_evicted: bool = False
 
     def read(self) -> memoryview:
@@ -83,7 +83,7 @@ class SegmentWriter:
     def __init__(self, path: Path) -> None:
         self._salt = secrets.randbits(64)
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o600)
-        self.segment = Segment(path, 0)
+        self.segment = WalSegment(path, 0)
         try:
             self._write_buffers([wal_format.encode_segment_header(self._salt)])
             self.sync()
@@ -133,14 +133,14 @@ class SegmentWriter:
                 views[first] = views[first][written_bytes:]
 
 
-def recover_segments(directory: Path, report_loss: Callable[[], None]) -> tuple[list[Segment], list[WalRecord]]:
+def recover_segments(directory: Path, report_loss: Callable[[], None]) -> tuple[list[WalSegment], list[WalRecord]]:
     """Return the valid prefix of the log, fsynced.
 
     At corruption, `report_loss` is called first, so that a crash during the repair cannot hide the loss. The corrupt
     segment and all later ones are then kept in a subdirectory, replacing those of any earlier repair.
     """
     paths = sorted(directory.glob("*.wal"))
-    segments: list[Segment] = []
+    segments: list[WalSegment] = []
     records = []
     for path in paths:
         contents = _read_segment(path)
@@ -154,7 +154,7 @@ def recover_segments(directory: Path, report_loss: Callable[[], None]) -> tuple[
             with path.open("r+b") as file:
                 file.truncate(contents.valid_bytes)
                 os.fsync(file.fileno())
-            segments.append(segment := Segment(path, contents.valid_bytes))
+            segments.append(segment := WalSegment(path, contents.valid_bytes))
         else:
             path.unlink()
         for (shard_id, epoch, previous, size_bytes, checksum), offset in contents.records:

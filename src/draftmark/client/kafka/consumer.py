@@ -12,6 +12,7 @@ import xxhash
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.kafka.offsets import BROKER_TIMEOUT_S, OffsetChecker, fetch_topic_id
@@ -25,7 +26,6 @@ from draftmark.client.kafka.partition import (
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.keys import FINGERPRINT_SEPARATOR
 from draftmark.ingest.streams import StreamPosition
-from draftmark.schema import TableSchema
 
 ROUND_DURATION_S = 1.0
 MAX_ROUND_BYTES = 64 << 20

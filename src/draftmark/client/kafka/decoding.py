@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.client.kafka.fields import FieldSelector
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.blocks import NumberedRows
@@ -17,7 +18,6 @@ from draftmark.ingest.decoding.limits import make_input_error, quote_value
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
-from draftmark.schema import TableSchema
 
 _RECORD_ERROR_CODES = (ErrorCode.INVALID_ROW, ErrorCode.UNKNOWN_COLUMN, ErrorCode.LIMIT_EXCEEDED)
 _LINE_BREAKS_TO_TABS = bytes.maketrans(b"\r\n", b"\t\t")  # Both are valid between tokens, and invalid in a string.

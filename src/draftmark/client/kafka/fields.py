@@ -10,12 +10,12 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import make_input_error, quote_value
 from draftmark.ingest.decoding.names import find_excluded_names, match_columns, normalize_name, spell_name
 from draftmark.ingest.decoding.ndjson import Members, parse_uniform_block
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.schema import TableSchema
 
 _STEP_PATTERN = r"(?:[^.\\]|\\[.\\])+"
 _MAX_CACHED_LAYOUT_COUNT = 1024

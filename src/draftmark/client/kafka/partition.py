@@ -12,13 +12,13 @@ import xxhash
 from confluent_kafka import KafkaError, KafkaException, Producer
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.layouts import PartLayout
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
-from draftmark.schema import TableSchema
 
 _MAX_QUEUED_DEAD_LETTER_COUNT = 1000
 

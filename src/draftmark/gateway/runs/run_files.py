@@ -21,9 +21,9 @@ import numpy as np
 import xxhash
 
 from draftmark.controller.view import RowRange
-from draftmark.kernel_cache import compute_source_digest
 from draftmark.model.container import unpack_arrays
 from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.process.kernel_cache import compute_source_digest
 from draftmark.storage.model_files import Buffer, ModelFileStore, compute_digest
 
 _TRAILER = struct.Struct("<Q32s")

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
+from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.view import ModelKind, join_ranges
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.host_cache import HostCache
@@ -30,10 +31,9 @@ from draftmark.gateway.runs.run_files import (
 )
 from draftmark.gateway.runs.workers import WorkerPool
 from draftmark.model.container import list_file_parts
-from draftmark.model.estimation.table_view import Dictionary, unite_listed_dictionaries
-from draftmark.stage_timer import StageTimer
+from draftmark.model.estimation.table_view import MergedDictionary, unite_listed_dictionaries
+from draftmark.process.stage_timer import StageTimer
 from draftmark.storage.model_files import FileReference, compute_digest
-from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -182,7 +182,7 @@ class TableRuns:
             self.failed_digests.add(reference.digest)
             raise
 
-    async def load_dictionaries(self, runs: Sequence[Run]) -> dict[str, Dictionary]:
+    async def load_dictionaries(self, runs: Sequence[Run]) -> dict[str, MergedDictionary]:
         """Return the united dictionaries of `runs`, which one process of the host computes."""
         store, synopses = self._store, [run.stored for run in runs]
         if len(runs) < 2:
@@ -193,4 +193,4 @@ class TableRuns:
 
         key = format_key(self._table_id, compute_digest(b"".join(run.checksum for run in runs)) + ".dictionaries")
         content = await store.cache.get_file(store.directory, key, 0, lambda: store.run_in_thread(pack_dictionaries))
-        return await store.run_in_thread(unpack_body, content, dict[str, Dictionary])
+        return await store.run_in_thread(unpack_body, content, dict[str, MergedDictionary])

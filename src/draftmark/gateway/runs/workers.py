@@ -20,11 +20,11 @@ from typing import NoReturn
 import msgspec
 import numpy as np
 
+from draftmark.concurrency.tasks import wait_for_result
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.runs.building import BuildRequest, build_run
 from draftmark.model.estimation.sample_layout import allocate_zeros
 from draftmark.storage.model_files import Buffer
-from draftmark.tasks import wait_for_result
 
 logger = logging.getLogger(__name__)
 

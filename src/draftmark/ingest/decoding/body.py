@@ -10,6 +10,7 @@ from functools import lru_cache
 import msgspec
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.blocks import NumberedRows
 from draftmark.ingest.decoding.columnar import drop_pandas_index, read_arrow_streams, read_parquet_body
@@ -19,7 +20,6 @@ from draftmark.ingest.decoding.limits import check_decoded_size, make_input_erro
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
-from draftmark.schema import TableSchema
 
 _FORMAT_NAMES = {
     "application/vnd.apache.arrow.stream": "Arrow",

@@ -6,7 +6,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.errors import ErrorCode
 from draftmark.ingest.decoding.blocks import choose_notation, get_text_kind
 from draftmark.ingest.decoding.columnar import VIEW_TYPES, measure_views
@@ -19,8 +21,6 @@ from draftmark.ingest.decoding.numbers import convert_numbers, detect_decimal_ma
 from draftmark.ingest.decoding.texts import STRING_TYPES, convert_booleans, convert_texts, decode_utf8
 from draftmark.ingest.decoding.timestamps import convert_timestamps
 from draftmark.ingest.decoding.values import InvalidValueError, find_first
-from draftmark.schema import Column, TableSchema
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 _NUMBER_TYPES = (StorageType.DOUBLE, StorageType.BIGINT)
 _SIMPLE_TYPE_IDS = {item.id for item in (pa.string(), pa.int64(), pa.float64(), pa.timestamp("us"))}

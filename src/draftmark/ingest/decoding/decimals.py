@@ -5,10 +5,10 @@ import decimal
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.schema import Column
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.numbers import normalize_numbers, record_decimal_point
 from draftmark.ingest.decoding.values import has_letters, make_type_error, map_distinct_values, try_cast
-from draftmark.schema import Column
 
 _WIDE_PRECISION = 38
 

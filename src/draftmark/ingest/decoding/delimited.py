@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.decoding.blocks import NumberedRows, StreamOpener, TextKind, create_text_field
 from draftmark.ingest.decoding.header import SAMPLE_BYTES, Header, find_header
 from draftmark.ingest.decoding.limits import check_slow_step, make_input_error, quote_value
@@ -19,7 +20,6 @@ from draftmark.ingest.decoding.names import are_names_alike, find_excluded_names
 from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.ingest.decoding.quoting import UNQUOTED_DELIMITERS, refuse_ambiguous_quotes, scan_quotes
 from draftmark.ingest.decoding.values import try_cast
-from draftmark.schema import TableSchema
 
 BLOCK_BYTES = 8 << 20
 _STRICT_BLOCK_CELL_COUNT = 1 << 18

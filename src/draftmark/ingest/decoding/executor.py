@@ -8,12 +8,12 @@ from functools import partial
 
 import pyarrow as pa
 
-from draftmark.fair_share import FairExecutor
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import FairExecutor
+from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.ingest import upload_queue
 from draftmark.ingest.decoding.body import decode_rows
 from draftmark.ingest.decoding.limits import BudgetExceededError, DecodingBudget, apply_budget
-from draftmark.query_budget import QueryBudget
-from draftmark.schema import TableSchema
 
 # Either takes up to 4 ms. On another thread, each of some thirty Arrow calls would also wait for the GIL.
 MAX_INLINE_BINARY_BYTES = 1 << 20

@@ -9,6 +9,7 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.decoding.blocks import NumberedRows, TextKind, create_text_field
 from draftmark.ingest.decoding.body import translate_read_errors
 from draftmark.ingest.decoding.columnar import drop_pandas_index, read_parquet_file
@@ -20,7 +21,6 @@ from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.paths import detect_compression, open_decompressed, parse_partitions
 from draftmark.ingest.decoding.sequence import Result, convert_blocks
-from draftmark.schema import TableSchema
 
 PartitionValues = frozenset[tuple[str, str]]  # Spelled names with their values. NULL is omitted.
 

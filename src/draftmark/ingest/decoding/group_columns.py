@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_roles import is_kind_name
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column
+from draftmark.catalog.column_roles import is_kind_name
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
 
 MAX_CARDINALITY = 100_000
 
@@ -58,15 +58,15 @@ class CategorySample:
         return self._hashes.get(name, np.zeros(len(self._priorities), np.int64))
 
 
-class Candidate(NamedTuple):
+class GroupColumnCandidate(NamedTuple):
     column: Column
     cardinality: int  # 0 unless it is a text or an identifier.
     hashes: np.ndarray  # From a CategorySample.
 
 
-def choose_group_columns(candidates: Sequence[Candidate], row_count: int) -> tuple[str, ...]:
+def choose_group_columns(candidates: Sequence[GroupColumnCandidate], row_count: int) -> tuple[str, ...]:
     """Return the columns with the most distinct values that repeat, but none that another chosen one determines."""
-    chosen: list[Candidate] = []
+    chosen: list[GroupColumnCandidate] = []
     for candidate in sorted(candidates, key=lambda each: (_is_secondary(each, row_count), -each.cardinality)):
         max_cardinality = min(row_count / _MIN_ROWS_PER_VALUE.get(candidate.column.type, math.inf), MAX_CARDINALITY - 1)
         if (
@@ -80,7 +80,7 @@ def choose_group_columns(candidates: Sequence[Candidate], row_count: int) -> tup
     return tuple(each.column.name for each in sorted(chosen, key=lambda each: -each.cardinality))
 
 
-def _is_worth_adding(candidate: Candidate, chosen: Sequence[Candidate], row_count: int) -> bool:
+def _is_worth_adding(candidate: GroupColumnCandidate, chosen: Sequence[GroupColumnCandidate], row_count: int) -> bool:
     """Models have keys for an integer only if it is a group column. Text has them anyway, and gains only the pairs."""
     if _is_secondary(candidate, row_count):
         return False
@@ -93,7 +93,7 @@ def _is_worth_adding(candidate: Candidate, chosen: Sequence[Candidate], row_coun
     return is_kind_name(candidate.column.name) and candidate.cardinality <= _MAX_KIND_CARDINALITY < min_cardinality
 
 
-def _is_secondary(candidate: Candidate, row_count: int) -> bool:
+def _is_secondary(candidate: GroupColumnCandidate, row_count: int) -> bool:
     """An integer with few rows per value, or a column whose most frequent value is NULL, ranks after all others."""
     if (
         candidate.column.type is not ColumnType.TEXT

@@ -10,11 +10,11 @@ from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.decoding.limits import MAX_INPUT_COLUMNS, check_slow_step, make_input_error, quote_value
 from draftmark.ingest.decoding.names import normalize_name, spell_name
 from draftmark.ingest.decoding.notation import DELIMITERS, Notation, describe_option
 from draftmark.ingest.decoding.timestamps import match_timestamp
-from draftmark.schema import TableSchema
 
 SAMPLE_BYTES = 256 << 10
 _SAMPLE_RECORD_COUNT = 50

@@ -10,14 +10,16 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_roles import is_identifier_name
-from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.column_roles import is_identifier_name
+from draftmark.catalog.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.ingest.decoding.blocks import NumberedRows, TextKind, get_text_kind
 from draftmark.ingest.decoding.columns import combine_simple_chunks
 from draftmark.ingest.decoding.group_columns import (
     MAX_CARDINALITY,
-    Candidate,
     CategorySample,
+    GroupColumnCandidate,
     choose_group_columns,
     convert_to_bytes,
 )
@@ -29,8 +31,6 @@ from draftmark.ingest.decoding.text_evidence import DOUBLE_DIGIT_COUNT, TextEvid
 from draftmark.ingest.decoding.texts import STRING_TYPES, decode_utf8
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 from draftmark.ingest.decoding.values import InvalidValueError, try_cast
-from draftmark.schema import Column, TableSchema
-from draftmark.storage_types import StorageType
 
 _MAX_UNUSED_SCALE = 6
 _EPOCH_RANGE_US = (631_152_000_000_000, 4_102_444_800_000_000)  # The years 1990 to 2099.
@@ -198,10 +198,10 @@ class SchemaInference:
         group_columns = choose_group_columns(candidates, self._row_count)
         return TableSchema(table_name, columns, time_column=next(time_names, None), group_columns=group_columns)
 
-    def _create_candidate(self, column: Column, evidence: _ColumnEvidence) -> Candidate:
+    def _create_candidate(self, column: Column, evidence: _ColumnEvidence) -> GroupColumnCandidate:
         is_category = column.type is ColumnType.TEXT or is_identifier_name(evidence.input_name)
         hashes = self._sample.get_hashes(spell_name(evidence.input_name))
-        return Candidate(column, len(evidence.distinct_values) * is_category, hashes)
+        return GroupColumnCandidate(column, len(evidence.distinct_values) * is_category, hashes)
 
     def _name_columns(self) -> dict[str, _ColumnEvidence]:
         """Spell out the symbols of a name only if it would otherwise be empty or that of another column."""

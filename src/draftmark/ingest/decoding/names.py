@@ -5,10 +5,10 @@ import unicodedata
 from collections.abc import Collection, Sequence
 from functools import lru_cache
 
+from draftmark.catalog.schema import MAX_NAME_BYTES, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import make_input_error, quote_value
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.schema import MAX_NAME_BYTES, TableSchema
 
 _SYMBOL_PATTERN = re.compile("[#%$€£¥+<>=&]")
 

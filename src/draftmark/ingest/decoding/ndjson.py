@@ -11,7 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.json
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.blocks import NumberedRows, StreamOpener, TextKind, create_text_field
 from draftmark.ingest.decoding.delimited import BLOCK_BYTES
@@ -24,8 +26,6 @@ from draftmark.ingest.decoding.limits import (
 )
 from draftmark.ingest.decoding.names import find_excluded_names, match_columns
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.schema import Column, TableSchema
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 
 class Members(list[tuple[str, Any]]):

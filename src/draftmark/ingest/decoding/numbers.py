@@ -6,7 +6,9 @@ from collections.abc import Iterable
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
+from draftmark.catalog.storage_types import ARROW_TYPES
 from draftmark.ingest.decoding.limits import quote_value
 from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.ingest.decoding.values import (
@@ -20,8 +22,6 @@ from draftmark.ingest.decoding.values import (
     trim_values,
     view_text_bytes,
 )
-from draftmark.schema import Column
-from draftmark.storage_types import ARROW_TYPES
 
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
 

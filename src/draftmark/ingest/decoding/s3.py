@@ -11,7 +11,7 @@ import pyarrow.fs
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.paths import list_table_logs
-from draftmark.s3_client import connect_s3
+from draftmark.process.s3_client import connect_s3
 
 S3_SCHEME = "s3://"
 

@@ -6,12 +6,12 @@ from typing import TypeVar
 
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.decoding.blocks import NumberedRows
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.limits import AmbiguousInputError
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.total_rows import TotalRowDetector
-from draftmark.schema import TableSchema
 
 Result = TypeVar("Result")
 

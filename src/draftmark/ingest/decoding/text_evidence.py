@@ -9,7 +9,7 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
 from draftmark.ingest.decoding.blocks import TextKind
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.notation import Notation, describe_option

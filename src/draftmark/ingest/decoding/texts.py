@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.schema import Column
 from draftmark.ingest.decoding.limits import MAX_TEXT_BYTES, quote_value
 from draftmark.ingest.decoding.values import (
     InvalidValueError,
@@ -21,7 +22,6 @@ from draftmark.ingest.decoding.values import (
     trim_values,
     view_text_bytes,
 )
-from draftmark.schema import Column
 
 _BINARY_TYPES = (pa.binary(), pa.large_binary())
 STRING_TYPES = (pa.string(), pa.large_string(), *_BINARY_TYPES)

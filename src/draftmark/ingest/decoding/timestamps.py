@@ -6,7 +6,8 @@ from datetime import datetime, timedelta
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.schema import Column
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.decimals import convert_decimals
 from draftmark.ingest.decoding.limits import check_slow_step, quote_value
@@ -21,7 +22,6 @@ from draftmark.ingest.decoding.values import (
     trim_values,
     try_cast,
 )
-from draftmark.schema import Column
 from draftmark.sql.time_zones import convert_time_zone, load_time_zone, normalize_time_zone
 
 UNIT_EXPONENTS = {"s": 6, "ms": 3, "us": 0}  # A unit has 10 ** exponent microseconds.

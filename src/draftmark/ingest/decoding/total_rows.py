@@ -14,13 +14,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.ingest.decoding.blocks import TextKind, get_text_kind
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import describe_option
-from draftmark.schema import TableSchema
-from draftmark.storage_types import StorageType
 
 _SUM_WORDS = (
     r"(?:sub|sous|grand|gran|del)?[- ]?tota(?:l|ls|le|li|les|is|ux|al|lt)|sum|sums|summe|summa|suma|soma|somma|somme|"
@@ -51,18 +51,18 @@ _LEVEL_COUNTS = (2, 3, 4)  # A compact pivot table has unlabelled subtotals, so 
 _LEVEL_PENALTY = 2.0
 
 
-class _Evidence(NamedTuple):
+class _TotalEvidence(NamedTuple):
     min_score: float
     mean_penalty: float = np.inf  # A mean is a likely value, and is often written in place of a missing one.
     is_labelled: bool = False
 
 
-_LABEL_EDGE = _Evidence(0.25, mean_penalty=1.0, is_labelled=True)  # The first or last row is among them.
-_LABEL = _Evidence(1.0, mean_penalty=1.0, is_labelled=True)
-_BLANK_EDGE = _Evidence(1.3, mean_penalty=2.0)  # A header or footer of rows that have only numbers.
-_BLANK = _Evidence(2.9)
-_NULL = _Evidence(3.0)  # In one column.
-_EDGE = _Evidence(3.5)
+_LABEL_EDGE = _TotalEvidence(0.25, mean_penalty=1.0, is_labelled=True)  # The first or last row is among them.
+_LABEL = _TotalEvidence(1.0, mean_penalty=1.0, is_labelled=True)
+_BLANK_EDGE = _TotalEvidence(1.3, mean_penalty=2.0)  # A header or footer of rows that have only numbers.
+_BLANK = _TotalEvidence(2.9)
+_NULL = _TotalEvidence(3.0)  # In one column.
+_EDGE = _TotalEvidence(3.5)
 
 
 class _Rows(NamedTuple):
@@ -232,7 +232,7 @@ class TotalRowDetector:
             if not self._unlabelled_null_counts[name]:
                 yield self._last_row_number, f'it has such a label, and only such rows have no "{name}"'
 
-    def _compare_rows(self, rows: _Rows, evidence: _Evidence) -> Iterator[tuple[int, str]]:
+    def _compare_rows(self, rows: _Rows, evidence: _TotalEvidence) -> Iterator[tuple[int, str]]:
         """Yield the first of `rows` that matches, if at least half of them do, with `evidence.min_score` in all."""
         is_labelled, is_marked = evidence.is_labelled, evidence is not _EDGE
         own = _compute_moments(rows.values)

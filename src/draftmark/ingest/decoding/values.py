@@ -7,8 +7,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.schema import Column
 from draftmark.ingest.decoding.limits import check_slow_step, quote_value
-from draftmark.schema import Column
 
 
 class InvalidValueError(Exception):

@@ -9,17 +9,17 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.entropy import Coder
 from draftmark.model.coding.envelope import REFERENCE_MAGIC, pack_envelope, unpack_envelope
 from draftmark.model.coding.floats import expand_codes, round_to_codes
 from draftmark.model.coding.moments import SumModel
 from draftmark.model.coding.samples import read_values
 from draftmark.model.coding.tables import code_table
-from draftmark.model.stratum_index import StratumIndex
+from draftmark.model.stratum_index import StratumNumbering
 from draftmark.model.synopsis.parts import StratumSet, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.model.synopsis.structure import Structure
-from draftmark.schema import TableSchema
 
 Strata = Mapping[tuple[str, ...], Sequence[np.ndarray]]
 FRACTION_BITS = 3  # Of the stored statistics of a stratum.
@@ -37,8 +37,8 @@ class KnownStrata:
         self.means = expand_codes(statistic_codes[1:].T, FRACTION_BITS)
 
     @cached_property
-    def stratum_index(self) -> StratumIndex:
-        return StratumIndex(self.codes)
+    def stratum_index(self) -> StratumNumbering:
+        return StratumNumbering(self.codes)
 
 
 class ReferenceHeader(msgspec.Struct, frozen=True, array_like=True, eq=False):
@@ -135,7 +135,7 @@ def _compute_table_statistics(pilot: Synopsis) -> np.ndarray:
 
 def _compute_statistics(stratum_set: StratumSet, codes: np.ndarray, table_means: np.ndarray) -> np.ndarray:
     """Return the rows and then the means of the strata `codes`. Each has one more row, which has `table_means`."""
-    index, measure_count = StratumIndex(codes), len(table_means)
+    index, measure_count = StratumNumbering(codes), len(table_means)
     row_counts, totals = np.ones(codes.shape[1] + 1), np.tile(np.append(1.0, table_means), (codes.shape[1] + 1, 1))
     for tier in stratum_set.tiers:
         indices, tier_totals = index.find_strata(tier.codes), tier.totals.values[:, :, 0, : 1 + measure_count].sum(0)

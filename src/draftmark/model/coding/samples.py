@@ -3,12 +3,12 @@
 import numpy as np
 import pyarrow as pa
 
+from draftmark.arrays.sorting import sort_by_key
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.entropy import Coder
 from draftmark.model.coding.tables import code_table
 from draftmark.model.container import join_arrow_array
 from draftmark.model.synopsis.parts import Sample
-from draftmark.schema import TableSchema
-from draftmark.sorting import sort_by_key
 
 SAMPLE_TYPES = (pa.int32(), pa.int64(), pa.timestamp("us"), pa.float64())
 _DTYPES = dict(zip(SAMPLE_TYPES, (np.int32, np.int64, np.int64, np.float64), strict=True))

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.entropy import Coder
 from draftmark.model.coding.envelope import SYNOPSIS_MAGIC, create_corruption_error, pack_envelope, unpack_envelope
 from draftmark.model.coding.lossless_tiers import SetColumns, choose_lossless_tiers
@@ -18,7 +19,6 @@ from draftmark.model.coding.tiers import Precision, TierCoder, has_rounded_extre
 from draftmark.model.synopsis.parts import ColumnSummary, Grid, Moment, StratumSet, Synopsis, Tier
 from draftmark.model.synopsis.sketches import SketchSet
 from draftmark.model.synopsis.structure import Structure
-from draftmark.schema import TableSchema
 
 __all__ = ["LOSSLESS", "Precision", "decode_reference", "decode_synopsis", "encode_reference", "encode_synopsis"]
 

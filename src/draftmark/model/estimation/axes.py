@@ -6,19 +6,19 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.estimation.answers import wrap_values
 from draftmark.model.estimation.conditions import Conditions, intersect_ranges, merge_ranges
 from draftmark.model.estimation.filters import ValueSet
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL, convert_to_ordinals
 from draftmark.model.estimation.sample_layout import SampleRows
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
 from draftmark.sql.arrays import flip_negative_bits
 from draftmark.sql.evaluation.buckets import compute_bucket_edges
 from draftmark.sql.evaluation.time_buckets import check_bucket_count, compute_time_edges
 from draftmark.sql.expressions import build_needs_exact_error
-from draftmark.storage_types import StorageType
 
 MAX_DENSE_VALUE_COUNT = 2048  # An integer column with more possible values is an identifier, unless they are a tail.
 _MAX_TAIL_SHARE = 0.05
@@ -47,11 +47,11 @@ def count_nulls(stored: StoredSynopsis, name: str) -> float:
     return float(stored.bins[name].row_counts[0] if name in stored.bins else stored.row_count)
 
 
-def _unite_bins(view: TableView, name: str) -> np.ndarray:
+def _unite_bins(view: SynopsisView, name: str) -> np.ndarray:
     return merge_ranges(np.concatenate([list_occupied_bins(stored, name)[0] for stored in view.synopses]))
 
 
-def get_passing_ranges(view: TableView, conditions: Conditions, name: str, ranges: np.ndarray) -> np.ndarray:
+def get_passing_ranges(view: SynopsisView, conditions: Conditions, name: str, ranges: np.ndarray) -> np.ndarray:
     if name == view.schema.time_column:
         return intersect_ranges(conditions.time_ranges - [0, 1], ranges)[0]
     return intersect_ranges(conditions.numbers[name].ranges, ranges)[0] if name in conditions.numbers else ranges
@@ -60,7 +60,7 @@ def get_passing_ranges(view: TableView, conditions: Conditions, name: str, range
 class CategoryAxis:
     """Positions are the codes of the view's dictionary."""
 
-    def __init__(self, view: TableView, name: str, keys: Sequence[GroupKey]) -> None:
+    def __init__(self, view: SynopsisView, name: str, keys: Sequence[GroupKey]) -> None:
         if any(type(key) is not ColumnKey for key in keys):
             raise build_needs_exact_error(f'models do not divide group column "{name}" into buckets')
         self._view, self.name, self._dictionary = view, name, view.get_dictionary(name)
@@ -86,7 +86,7 @@ class CategoryAxis:
 class NumberAxis:
     """`pieces` are sorted, disjoint, closed ranges of ordinals that hold all passing values. Each has one position."""
 
-    def __init__(self, view: TableView, name: str, keys: Sequence[GroupKey], conditions: Conditions) -> None:
+    def __init__(self, view: SynopsisView, name: str, keys: Sequence[GroupKey], conditions: Conditions) -> None:
         self._view, self.name, self._type = view, name, view.schema.get_column(name).storage_type
         self.pieces = get_passing_ranges(view, conditions, name, view.get_shared(_unite_bins, name))
         labels = np.zeros((0, len(self.pieces)), np.int64)

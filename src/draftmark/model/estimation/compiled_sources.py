@@ -30,7 +30,7 @@ from draftmark.model.estimation.source_table import (
     get_set,
 )
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
 from draftmark.model.vectors import GATHER_PADDING_BYTES, get_address, view_array
 
@@ -163,7 +163,7 @@ def _compile_conditions(
     return SourceTable(sources, columns, code_ranges, steps, pass_rates), may_pass, masks
 
 
-def _describe_condition(view: TableView, conditions: Conditions, name: str) -> tuple[int, ...]:
+def _describe_condition(view: SynopsisView, conditions: Conditions, name: str) -> tuple[int, ...]:
     """Return the fields from _RANGES on, or none."""
     if (values := conditions.numbers.get(name)) is not None:
         return get_address(values.ranges), len(values.ranges), values.has_null, 0, 0
@@ -173,7 +173,7 @@ def _describe_condition(view: TableView, conditions: Conditions, name: str) -> t
 
 
 def compile_sources(
-    view: TableView, sources: Sequence[Source], names: Sequence[str], control_count: int
+    view: SynopsisView, sources: Sequence[Source], names: Sequence[str], control_count: int
 ) -> CompiledSources:
     """Omit the sources in which no row passes. The first `control_count` of the columns `names` are controls."""
     kept, records, rows, described, previous = list[Source](), [], list[int](), [], None

@@ -2,14 +2,14 @@
 
 import numpy as np
 
+from draftmark.concurrency.query_budget import ByteScope
 from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.compiled_sources import PASSING_STATE, RemainderFilter
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import StratumChoice
 from draftmark.model.estimation.packed_columns import MIN_ORDINAL, convert_to_ordinals
 from draftmark.model.estimation.sampled_rows import Operand, evaluate_sample, list_rows
-from draftmark.model.estimation.table_view import TableView
-from draftmark.query_budget import ByteScope
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import And
 from draftmark.sql.planning.predicate_algebra import has_expressions
 
@@ -21,7 +21,7 @@ _PRIOR_ROW_COUNT = 0.5
 class ComputedColumns:
     """The buffers are as long as the sample, but only the pages of the rows that are read take memory."""
 
-    def __init__(self, view: TableView, choice: StratumChoice, conditions: Conditions, operand: Operand) -> None:
+    def __init__(self, view: SynopsisView, choice: StratumChoice, conditions: Conditions, operand: Operand) -> None:
         self._view, self._index, self._operand = view, choice.synopsis_index, operand
         self._rows = view.synopses[self._index].get_stored_set(choice.columns).rows
         self._states = np.zeros(len(self._rows.ranks), np.uint8)

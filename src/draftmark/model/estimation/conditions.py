@@ -6,16 +6,16 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.errors import DraftmarkError
 from draftmark.model.estimation.filters import ValueSet, convert_ranges
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.vectors import view_array
 from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows, match_values
 from draftmark.sql.aggregation import And, ExpressionCondition, Predicate, RangeCondition, TextCondition
 from draftmark.sql.planning.predicate_algebra import NO_ROWS, combine_predicates, has_expressions
-from draftmark.storage_types import StorageType
 
 _MAX_COMPARED_TEXT_COUNT = 8  # With more texts in a list, Arrow's hash table is faster than a pass for each.
 
@@ -77,7 +77,7 @@ def _find_hulls(predicate: Predicate) -> dict[str, Predicate]:
     }
 
 
-def _locate_texts(view: TableView, name: str) -> tuple[int, int]:
+def _locate_texts(view: SynopsisView, name: str) -> tuple[int, int]:
     """Return the addresses of the offsets and of the bytes of a dictionary."""
     _, offsets, content = (values := view.get_dictionary(name).values).buffers()
     return offsets.address + 4 * values.offset, content.address if content else 0
@@ -97,7 +97,7 @@ def _mark_text(offsets_address: int, content_address: int, text: bytes, is_match
                 return
 
 
-def _match_dictionary(view: TableView, name: str, condition: Predicate) -> np.ndarray:
+def _match_dictionary(view: SynopsisView, name: str, condition: Predicate) -> np.ndarray:
     dictionary = view.get_dictionary(name).values
     if not isinstance(condition, RangeCondition | TextCondition):
         return match_rows(condition, pa.table({name: dictionary}))
@@ -116,7 +116,7 @@ def _match_dictionary(view: TableView, name: str, condition: Predicate) -> np.nd
     return mask
 
 
-def _split_conjunct(view: TableView, conjunct: Predicate) -> tuple[dict[str, Predicate], bool]:
+def _split_conjunct(view: SynopsisView, conjunct: Predicate) -> tuple[dict[str, Predicate], bool]:
     """Return the conditions that grids can use, by column, and whether they are equivalent to `conjunct`."""
     if isinstance(conjunct, RangeCondition | TextCondition):
         is_usable = type(conjunct) is RangeCondition or view.is_category(conjunct.column)
@@ -132,7 +132,7 @@ def _split_conjunct(view: TableView, conjunct: Predicate) -> tuple[dict[str, Pre
     return {name: each for name, each in _find_hulls(conjunct).items() if name not in view.unlisted_columns}, False
 
 
-def compile_conditions(view: TableView, predicate: Predicate) -> Conditions:
+def compile_conditions(view: SynopsisView, predicate: Predicate) -> Conditions:
     numbers, code_masks = dict[str, ValueSet](), dict[str, np.ndarray]()
     hull, remainder = list[Predicate](), list[Predicate]()
     for conjunct in list_conjuncts(predicate):

@@ -7,12 +7,14 @@ import numpy as np
 import pyarrow as pa
 from datasketches import hll_sketch, hll_union
 
+from draftmark.catalog.storage_types import StorageType
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.conditions import compile_conditions, intersect_ranges
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
 from draftmark.model.estimation.intervals import solve_distance
 from draftmark.model.estimation.scattered_rows import collect_rows
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.synopsis.sketches import (
     LOG_REGISTER_COUNT,
     NO_KEY_COLUMN,
@@ -21,10 +23,8 @@ from draftmark.model.synopsis.sketches import (
     add_cells,
     update_sketch,
 )
-from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Interval, RangeCondition, TextCondition
 from draftmark.sql.expressions import build_needs_exact_error
-from draftmark.storage_types import StorageType
 
 _MAX_GROUP_COUNT = 5000
 _MAX_BOUND_RATIO = 2  # Of the sum of the upper bounds to that of the lower ones. With more, a scan answers.
@@ -139,7 +139,7 @@ def _bound_distinct_count(evidence: _Evidence, quantile: float) -> tuple[float, 
 
 
 def estimate_distinct_counts(
-    view: TableView, aggregation: Aggregation, quantile: float, effort: Effort
+    view: SynopsisView, aggregation: Aggregation, quantile: float, effort: Effort
 ) -> GroupEstimates:
     """The only measure of `aggregation` is a COUNT(DISTINCT) without a filter. A group without values may be absent."""
     name = aggregation.measures[0].column or ""

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from draftmark.arrays.sorting import sort_by_key
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.cell_state import HIGH, LOW, VALUES
 from draftmark.model.estimation.compiled_sources import NO_SOURCES
@@ -11,7 +12,6 @@ from draftmark.model.estimation.scattered_rows import MatchedRows, sum_rows
 from draftmark.model.estimation.time_windows import TimeRanges
 from draftmark.model.estimation.unread_cells import CellResults
 from draftmark.model.jit import compile_kernel
-from draftmark.sorting import sort_by_key
 from draftmark.sql.aggregation import Measure
 
 _MIN_WIDTH_SHARE = 1e-6  # Of a sampled percentile or of its limits' distance. Zero width would claim a proof.

@@ -6,6 +6,8 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
+from draftmark.concurrency.query_budget import ByteScope, ModelForecast, charge_bytes
 from draftmark.errors import DraftmarkError
 from draftmark.model.estimation import answers
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking
@@ -20,8 +22,7 @@ from draftmark.model.estimation.operands import can_be_null, choose_operand, is_
 from draftmark.model.estimation.parts import estimate_cells
 from draftmark.model.estimation.sampled_rows import Operand
 from draftmark.model.estimation.scattered_rows import collect_values, find_value_limits
-from draftmark.model.estimation.table_view import TableView
-from draftmark.query_budget import ByteScope, ModelForecast, charge_bytes
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import (
     Aggregation,
     And,
@@ -35,7 +36,6 @@ from draftmark.sql.aggregation import (
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.expressions import build_needs_exact_error
 from draftmark.sql.planning.predicate_algebra import ALL_ROWS
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 _BATCH_CELL_COUNT = 1 << 16
 _BATCH_RANGE_COUNT = 4096
@@ -46,7 +46,7 @@ _TARGETS = {"count": VALUES, "sum": SUM, "avg": MEAN, "stddev": MEAN}
 _PassKey = tuple[Predicate, Operand]  # A measure's filter and operand.
 
 
-def _plan_measure(view: TableView, measure: Measure) -> tuple[_PassKey, int | None]:
+def _plan_measure(view: SynopsisView, measure: Measure) -> tuple[_PassKey, int | None]:
     """Return the pass that `measure` needs, and the target that it refines."""
     name = measure.column
     if measure.function == "count_distinct":
@@ -60,7 +60,7 @@ def _plan_measure(view: TableView, measure: Measure) -> tuple[_PassKey, int | No
     return (measure.filter, choose_operand(view, measure)), _TARGETS.get(measure.function)
 
 
-def _find_table_extreme(view: TableView, aggregation: Aggregation, measure: Measure) -> Interval | None:
+def _find_table_extreme(view: SynopsisView, aggregation: Aggregation, measure: Measure) -> Interval | None:
     """Return the exact MIN or MAX of all rows of a column, if `measure` is one and the synopses have it."""
     name, is_whole = measure.column, aggregation.predicate == measure.filter == ALL_ROWS and not aggregation.group_keys
     if measure.function not in ("min", "max") or not (name and is_whole) or view.is_category(name):
@@ -74,7 +74,7 @@ def _find_table_extreme(view: TableView, aggregation: Aggregation, measure: Meas
 
 
 class Evaluation:
-    def __init__(self, view: TableView, aggregation: Aggregation, quantile: float, effort: Effort) -> None:
+    def __init__(self, view: SynopsisView, aggregation: Aggregation, quantile: float, effort: Effort) -> None:
         self.view, self.aggregation, self.quantile, self.read_row_count = view, aggregation, quantile, 0.0
         self._known = {m: found for m in aggregation.measures if (found := _find_table_extreme(view, aggregation, m))}
         planned = {m: _plan_measure(view, m) for m in aggregation.measures if m not in self._known}

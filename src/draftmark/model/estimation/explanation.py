@@ -8,12 +8,12 @@ import numpy as np
 from draftmark.errors import DraftmarkError
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Measure
 from draftmark.sql.execution.precision import convert_to_floats
 
 
-def describe_synopses(view: TableView, aggregation: Aggregation) -> list[str]:
+def describe_synopses(view: SynopsisView, aggregation: Aggregation) -> list[str]:
     lines = [f"Model of {each.row_count:,} rows, of which {each.sample_rate:.2%} are sampled" for each in view.synopses]
     with suppress(DraftmarkError):  # Complete samples, and the top values of an identifier, need no grouping.
         if any(stored.level for stored in view.synopses):

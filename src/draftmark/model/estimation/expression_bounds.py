@@ -12,7 +12,7 @@ import pyarrow as pa
 from draftmark.model.estimation.axes import convert_from_ordinals, count_nulls, get_passing_ranges, list_occupied_bins
 from draftmark.model.estimation.conditions import Conditions, intersect_ranges
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
 from draftmark.sql.aggregation import Interval, RowExpression
 from draftmark.sql.evaluation.evaluator import evaluate_vector
@@ -69,7 +69,7 @@ def _enclose_vector(vector: Vector, sql_type: SqlType, may_be_null: bool) -> _Va
 class _Inputs:
     """Replaces columns, and the operators that interval arithmetic lacks, with slots for their ranges."""
 
-    def __init__(self, view: TableView, index: int, conditions: Conditions) -> None:
+    def __init__(self, view: SynopsisView, index: int, conditions: Conditions) -> None:
         self._view, self._index, self._stored, self._conditions = view, index, view.synopses[index], conditions
         self.variables: dict[Expression, _Variable] = {}
 
@@ -173,7 +173,7 @@ def _build_boxes(variables: list[_Variable]) -> tuple[Frame, np.ndarray]:
 
 
 @np.errstate(all="ignore")
-def bound_expression(view: TableView, index: int, conditions: Conditions, expression: RowExpression) -> ValueLimits:
+def bound_expression(view: SynopsisView, index: int, conditions: Conditions, expression: RowExpression) -> ValueLimits:
     inputs = _Inputs(view, index, conditions)
     node = replace_nodes(decode_expression(expression), inputs.replace_node)
     if any(each.type is SqlType.TEXT for each in walk_expression(node)):

@@ -16,7 +16,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.axes import Axis, CategoryAxis, NumberAxis
 from draftmark.model.estimation.conditions import Conditions, intersect_ranges
 from draftmark.model.estimation.stratum_choice import choose_strata
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.estimation.time_windows import TimeRanges
 from draftmark.model.jit import compile_kernel
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
@@ -70,7 +70,7 @@ class Grouping:
     """Lists the groups that `conditions` allow. A pass under further conditions has the same cells."""
 
     def __init__(
-        self, view: TableView, keys: Sequence[GroupKey], conditions: Conditions, may_fill_gaps: bool = False
+        self, view: SynopsisView, keys: Sequence[GroupKey], conditions: Conditions, may_fill_gaps: bool = False
     ) -> None:
         """With `may_fill_gaps`, it may list all ids, so that each group's index is its id."""
         self.view, self._keys, self.conditions = view, keys, conditions

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.conditions import compile_conditions
@@ -16,10 +17,9 @@ from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import compute_quantile
 from draftmark.model.estimation.sampled_rows import decode_rows
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import Dictionary, TableView, collect_all_columns
+from draftmark.model.estimation.table_view import MergedDictionary, SynopsisView, collect_all_columns
 from draftmark.model.estimation.top_groups import estimate_frequent_values, estimate_top_groups
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.expressions import build_needs_exact_error
 
@@ -35,13 +35,13 @@ class ModelSet:
         self,
         schema: TableSchema,
         models: Sequence[StoredSynopsis],
-        dictionaries: Mapping[str, Dictionary] | None = None,
+        dictionaries: Mapping[str, MergedDictionary] | None = None,
     ) -> None:
         # A query that waits for a watermark can get models with columns that were added after it was planned.
         columns = max([schema.columns, *(model.schema.columns for model in models)], key=len)
         self.schema = replace(schema, columns=schema.columns + columns[len(schema.columns) :])
         self.models = [model for model in models if model.row_count]
-        self._view = TableView(self.schema, self.models, dictionaries)
+        self._view = SynopsisView(self.schema, self.models, dictionaries)
         self._is_complete = not any(model.level for model in self.models)
         self.diagnostics: dict[str, float] = {}
 

@@ -4,6 +4,7 @@ import struct
 
 import numpy as np
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.expression_bounds import bound_expression
@@ -12,12 +13,11 @@ from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL, 
 from draftmark.model.estimation.sampled_rows import NO_VALUE, Operand
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.stored_grids import ABSENT, ROUNDING_SHARE
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.synopsis.parts import ColumnSummary, Moment
 from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.sql.aggregation import Measure, RowExpression
 from draftmark.sql.expressions import FRACTIONAL_TYPES, SqlType, build_needs_exact_error
-from draftmark.storage_types import StorageType
 
 _OVERFLOW_MARGIN = 16
 _MAX_EXCLUDED_FACTOR = 1e6  # A filter that excludes values so much larger leaves only rounding in the grids' sums.
@@ -27,13 +27,13 @@ _NULL_VALUE = NO_VALUE._replace(
 )
 
 
-def is_integer_operand(view: TableView, operand: str | RowExpression) -> bool:
+def is_integer_operand(view: SynopsisView, operand: str | RowExpression) -> bool:
     if isinstance(operand, str):
         return view.schema.get_column(operand).storage_type is not StorageType.DOUBLE
     return operand.type not in FRACTIONAL_TYPES
 
 
-def choose_operand(view: TableView, measure: Measure) -> Operand:
+def choose_operand(view: SynopsisView, measure: Measure) -> Operand:
     """The samples have a category only as codes, and the time apart from other columns, so those are expressions."""
     name, expression = measure.column, measure.expression
     if name and (view.is_category(name) or name == view.schema.time_column):
@@ -73,7 +73,7 @@ def _describe_own_column(stored: StoredSynopsis, name: str) -> ValueColumn:
     return ValueColumn(codes.ctypes.data, codes.itemsize, offset, 1 / divisor if divisor else 0.0, *value[4:])
 
 
-def describe_columns(view: TableView, name: str) -> list[ValueColumn]:
+def describe_columns(view: SynopsisView, name: str) -> list[ValueColumn]:
     """Describe all rows of the column in each synopsis. The address is 0 if its sample lacks the column."""
     values = [stored.get_shared(_describe_own_column, name) for stored in view.synopses]
     # What float64 can lose of a sampled row when huge values of both signs cancel counts as an unsampled row.
@@ -94,7 +94,7 @@ def _get_max_scaled(limits: ColumnSummary | ValueColumn) -> float:
     return max(limits.max_scaled_negative, limits.max_scaled_positive)
 
 
-def find_rounded_strata(view: TableView, index: int, columns: tuple[str, ...], name: str) -> np.ndarray | None:
+def find_rounded_strata(view: SynopsisView, index: int, columns: tuple[str, ...], name: str) -> np.ndarray | None:
     """Return the mask of the strata whose sums float64 rounds by more than an unsampled row can add, if any."""
     stored, value = view.synopses[index], view.get_shared(describe_columns, name)[index]
     limit = _get_max_scaled(value) / FRACTIONS.item(stored.level) / ROUNDING_SHARE
@@ -130,7 +130,7 @@ def _guess_totals(stored: StoredSynopsis, name: str) -> tuple[float, float, floa
     return total, abs(magnitude), float(counts.sum())
 
 
-def guess_moments(view: TableView, name: str) -> tuple[float, float]:
+def guess_moments(view: SynopsisView, name: str) -> tuple[float, float]:
     """Return the mean of a column and of its magnitude."""
     parts = [stored.get_shared(_guess_totals, name) for stored in view.synopses]
     total, magnitude, count = map(sum, zip((0.0, 0.0, 0.0), *parts, strict=True))
@@ -143,7 +143,7 @@ def _convert_limit(ordinal: int, unlimited_ordinal: int, is_integer: bool) -> fl
     return float(ordinal) if is_integer else struct.unpack("d", struct.pack("q", flip_bits(ordinal)))[0]
 
 
-def describe_operand(view: TableView, index: int, conditions: Conditions, operand: Operand) -> ValueColumn:
+def describe_operand(view: SynopsisView, index: int, conditions: Conditions, operand: Operand) -> ValueColumn:
     """The caller must set the address of an expression."""
     if operand is None:
         return NO_VALUE
@@ -163,7 +163,7 @@ def describe_operand(view: TableView, index: int, conditions: Conditions, operan
     return ValueColumn._make((*value[:4], measure, *value[5:7], may_be_null, *value[8:11], low, high, *value[13:]))
 
 
-def check_overflow(view: TableView, magnitude: float) -> None:
+def check_overflow(view: SynopsisView, magnitude: float) -> None:
     if magnitude * _OVERFLOW_MARGIN * view.row_count == np.inf:
         raise build_needs_exact_error("the totals of the aggregated value can overflow in models")
 

@@ -32,11 +32,11 @@ class Encoding(NamedTuple):
 
 
 @dataclass(frozen=True)
-class PackedColumn:
+class PackedSampleColumn:
     codes: np.ndarray
     encoding: Encoding
 
-    def take_rows(self, indices: np.ndarray) -> "PackedColumn":
+    def take_rows(self, indices: np.ndarray) -> "PackedSampleColumn":
         return replace(self, codes=self.codes.take(indices))
 
     def decode_values(self, indices: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -67,7 +67,7 @@ def _find_divisor(values: np.ndarray) -> float:
     return next((d for d in divisors if _is_decimal(values[:_PROBE_ROW_COUNT], d) and _is_decimal(values, d)), 0.0)
 
 
-def pack_column(array: pa.Array) -> PackedColumn | None:
+def pack_column(array: pa.Array) -> PackedSampleColumn | None:
     """Return None if the column has both the lowest and the highest int64, which leaves no code for NULL."""
     values, is_null = convert_to_numpy(array), get_null_mask(array)
     if array.null_count:
@@ -81,12 +81,12 @@ def pack_column(array: pa.Array) -> PackedColumn | None:
     offset = _wrap_integer(low - 1)
     codes = (integers - offset).astype(np.min_scalar_type(max_code))
     codes[is_null] = 0
-    return PackedColumn(codes, Encoding(offset, _wrap_integer(max_code), is_double, divisor))
+    return PackedSampleColumn(codes, Encoding(offset, _wrap_integer(max_code), is_double, divisor))
 
 
-def pack_dictionary_codes(codes: np.ndarray, value_count: int) -> PackedColumn:
+def pack_dictionary_codes(codes: np.ndarray, value_count: int) -> PackedSampleColumn:
     """The ordinal of a category's value is its code."""
-    return PackedColumn(codes.astype(np.min_scalar_type(value_count)), Encoding(0, value_count - 1, False, 1.0))
+    return PackedSampleColumn(codes.astype(np.min_scalar_type(value_count)), Encoding(0, value_count - 1, False, 1.0))
 
 
 @compile_helper

@@ -13,11 +13,11 @@ from draftmark.model.estimation.sampled_rows import Operand
 from draftmark.model.estimation.scattered_rows import DECODED_ROW_COST, scatter_rows, share_row_budget
 from draftmark.model.estimation.sources import has_bins, prepare_pass
 from draftmark.model.estimation.stratum_choice import MAX_FILTERED_PART_COUNT
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import RowExpression
 
 
-def _is_scattered(view: TableView, choice: StratumChoice, conditions: Conditions) -> bool:
+def _is_scattered(view: SynopsisView, choice: StratumChoice, conditions: Conditions) -> bool:
     """A filter for each part pays if bins predict a few parts, or if they resolve all."""
     stored = view.synopses[choice.synopsis_index]
     if not choice.open_axes or choice.part_count == 1:

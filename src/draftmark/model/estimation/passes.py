@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.concurrency.query_budget import charge_bytes, check_budget
 from draftmark.model.estimation.allocation import (
     NO_PILOT,
     NO_RANKING,
@@ -43,7 +44,6 @@ from draftmark.model.estimation.unread_cells import (
     keep_active_cells,
     store_active_cells,
 )
-from draftmark.query_budget import charge_bytes, check_budget
 
 _MAX_ROUND_COUNT = 3
 _MIN_MAGNITUDE, _MAX_MAGNITUDE = 1e-140, 1e140  # Beyond these, variances can underflow or overflow.

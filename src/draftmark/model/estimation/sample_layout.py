@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.model.estimation.packed_columns import PackedColumn, pack_column, pack_dictionary_codes
+from draftmark.model.estimation.packed_columns import PackedSampleColumn, pack_column, pack_dictionary_codes
 from draftmark.model.estimation.sample_order import SampleRuns, divide_into_runs
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.synopsis.parts import Synopsis
@@ -42,7 +42,7 @@ class ScannedSample(NamedTuple):
 class SampleRows(NamedTuple):
     ranks: np.ndarray
     times: np.ndarray
-    columns: dict[str, PackedColumn]
+    columns: dict[str, PackedSampleColumn]
 
     def decode_times(self, indices: np.ndarray) -> np.ndarray:
         return self.times.take(self.ranks.take(indices))
@@ -88,7 +88,7 @@ def _copy_rows(values: np.ndarray, indices: np.ndarray) -> np.ndarray:
     return target
 
 
-def _pack_columns(synopsis: Synopsis, order: np.ndarray) -> dict[str, PackedColumn]:
+def _pack_columns(synopsis: Synopsis, order: np.ndarray) -> dict[str, PackedSampleColumn]:
     columns = {}
     for name, values in synopsis.sample.columns.items():
         if name in synopsis.dictionaries:

@@ -7,6 +7,8 @@ import numpy as np
 import pyarrow as pa
 from numba.cpython.unsafe.numbers import trailing_zeros
 
+from draftmark.catalog.storage_types import ARROW_TYPES
+from draftmark.concurrency.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.model.estimation.cell_state import ValueColumn
 from draftmark.model.estimation.compiled_sources import Source, compile_sources
 from draftmark.model.estimation.conditions import Conditions
@@ -31,19 +33,17 @@ from draftmark.model.estimation.spans import (
     get_row_index,
 )
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.estimation.time_windows import count_rows_before
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE
 from draftmark.model.vectors import LANE_COUNT, broadcast, pack_mask, unpack_mask
-from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.predicates import collect_columns, match_rows
 from draftmark.sql.aggregation import And, Predicate, RowExpression
 from draftmark.sql.arrays import convert_to_numpy, create_table, get_null_mask
 from draftmark.sql.evaluation.frame_types import convert_to_floats
 from draftmark.sql.evaluation.row_expressions import collect_expression_columns, evaluate_rows
 from draftmark.sql.expressions import build_needs_exact_error
-from draftmark.storage_types import ARROW_TYPES
 
 _BATCH_ROW_COUNT = 1 << 16
 NO_VALUE = ValueColumn(0, 0, 0, 0.0, -1, -1, -1, False, True, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
@@ -132,7 +132,7 @@ def _choose_levels(
 
 
 def list_rows_by_synopsis(
-    view: TableView,
+    view: SynopsisView,
     choices: Sequence[StratumChoice],
     conditions: Conditions,
     row_budgets: Iterable[float],
@@ -157,7 +157,7 @@ def list_rows_by_synopsis(
         yield WeightedRows(stored.rows, *_list_rows(table, levels, *times))
 
 
-def list_rows(view: TableView, choice: StratumChoice, conditions: Conditions, row_budget: float) -> WeightedRows:
+def list_rows(view: SynopsisView, choice: StratumChoice, conditions: Conditions, row_budget: float) -> WeightedRows:
     """Read about `row_budget` rows or fewer from the first to the last passing time. The groups get equal parts.
 
     Return those that pass the conditions on numbers and categories.
@@ -167,7 +167,7 @@ def list_rows(view: TableView, choice: StratumChoice, conditions: Conditions, ro
 
 
 def evaluate_listed_rows(
-    view: TableView, index: int, listed: WeightedRows, conditions: Conditions, operand: Operand
+    view: SynopsisView, index: int, listed: WeightedRows, conditions: Conditions, operand: Operand
 ) -> tuple[WeightedRows, np.ndarray]:
     """Return those results of `list_rows` that pass all of `conditions`, and their values, with NaN for NULL."""
     predicate = And(conditions.remainder) if len(conditions.time_ranges) == 1 else conditions.predicate
@@ -189,7 +189,7 @@ def require_columns(stored: StoredSynopsis, names: Iterable[str]) -> None:
         raise build_needs_exact_error(f'the models do not have the values of column "{name}"')
 
 
-def _decode_column(view: TableView, index: int, rows: SampleRows, name: str, indices: np.ndarray) -> pa.Array:
+def _decode_column(view: SynopsisView, index: int, rows: SampleRows, name: str, indices: np.ndarray) -> pa.Array:
     stored, value_type = view.synopses[index], ARROW_TYPES[view.schema.get_column(name).storage_type]
     if name not in stored.column_names:
         return pa.nulls(len(indices), value_type)
@@ -204,7 +204,7 @@ def _decode_column(view: TableView, index: int, rows: SampleRows, name: str, ind
     return pa.DictionaryArray.from_arrays(pa.array(values.astype(np.int32) - 1, mask=mask), dictionary[1:], safe=False)
 
 
-def decode_rows(view: TableView, index: int, rows: SampleRows, names: set[str], indices: np.ndarray) -> pa.Table:
+def decode_rows(view: SynopsisView, index: int, rows: SampleRows, names: set[str], indices: np.ndarray) -> pa.Table:
     """Return the columns `names` of the `rows` at `indices`, which are of the synopsis `index`, in storage types."""
     require_columns(view.synopses[index], names)
     arrays = [_decode_column(view, index, rows, name, indices) for name in names]
@@ -216,7 +216,7 @@ def list_operand_columns(operand: Operand) -> set[str]:
 
 
 def evaluate_sample(
-    view: TableView, index: int, rows: SampleRows, indices: np.ndarray, predicate: Predicate, operand: Operand
+    view: SynopsisView, index: int, rows: SampleRows, indices: np.ndarray, predicate: Predicate, operand: Operand
 ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
     """Yield batches of the positions in `indices` of the passing rows, and of their values, with NaN for NULL."""
     names, value_names = collect_columns(predicate), list_operand_columns(operand)

@@ -35,7 +35,7 @@ from draftmark.model.estimation.sampled_rows import (
     require_columns,
 )
 from draftmark.model.estimation.sources import prepare_pass
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.jit import compile_kernel
 from draftmark.sql.arrays import convert_to_numpy
 
@@ -188,7 +188,7 @@ def scatter_rows(
     return cells, residuals
 
 
-def share_row_budget(view: TableView, choices: Sequence[StratumChoice], effort: Effort) -> np.ndarray:
+def share_row_budget(view: SynopsisView, choices: Sequence[StratumChoice], effort: Effort) -> np.ndarray:
     row_counts = np.array([view.synopses[choice.synopsis_index].row_count for choice in choices])
     return effort.sampled_row_budget / DECODED_ROW_COST * row_counts / max(row_counts.sum(), 1)
 

@@ -14,7 +14,7 @@ from draftmark.model.estimation.sample_layout import ScannedSample
 from draftmark.model.estimation.sample_order import SampleRuns
 from draftmark.model.estimation.store import StoredBins, StoredSynopsis, StratumIndex
 from draftmark.model.estimation.stored_grids import TIER, StoredGrids
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.jit import compile_helper
 from draftmark.model.synopsis.parts import NO_BINS
 from draftmark.model.vectors import get_address, view_array
@@ -117,7 +117,7 @@ def describe_filtered_column(stored: StoredSynopsis, name: str) -> Description:
     return _describe_arrays(COLUMN, _COLUMN_ARRAYS, stored.bins[name], *column.encoding, *layout)
 
 
-def describe_code_maps(view: TableView, name: str) -> Description:
+def describe_code_maps(view: SynopsisView, name: str) -> Description:
     """Describe a category for `get_code_maps`."""
     _, code_maps, own_codes = view.get_dictionary(name)
     spans = [
@@ -129,7 +129,7 @@ def describe_code_maps(view: TableView, name: str) -> Description:
 
 @compile_helper
 def get_code_maps(address: int, synopsis_index: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the synopsis's items of `Dictionary.code_maps`, which is empty if it lacks the column, and `own_codes`."""
+    """Return the synopsis's items of `code_maps`, which is empty if it lacks the column, and `own_codes`."""
     spans = view_array(address, np.int64, (synopsis_index + 1, 4))[synopsis_index]
     return view_array(spans[0], np.int64, (spans[1],)), view_array(spans[2], np.int32, (spans[3],))
 

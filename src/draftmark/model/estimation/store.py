@@ -10,13 +10,13 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.arrays.sorting import sort_by_key
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.estimation.packed_columns import MAX_ORDINAL, convert_to_ordinals
 from draftmark.model.estimation.sample_layout import SampleRows, ScannedSample, lay_out_sample
 from draftmark.model.estimation.stored_grids import StoredGrids, compute_row_offsets, store_grids
 from draftmark.model.synopsis.parts import ColumnSummary, Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS
-from draftmark.schema import TableSchema
-from draftmark.sorting import sort_by_key
 
 _MIN_PART_ROW_COUNT = 2.0**-6  # It must not vanish in a cumulative sum, since a part without rows has no groups.
 

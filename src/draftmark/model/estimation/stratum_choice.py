@@ -16,7 +16,7 @@ from draftmark.model.estimation.source_table import (
     get_stratum_index,
 )
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.table_view import TableView
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.jit import compile_callee, compile_helper, compile_kernel
 from draftmark.model.vectors import get_address, view_array
 
@@ -47,7 +47,7 @@ def _list_candidates(synopses: Sequence[StoredSynopsis], names: tuple[str, ...])
     return _Candidates(np.array(rows, np.int64).reshape(-1, _COLUMNS + 2), keys)
 
 
-def _create_candidate_cache(view: TableView) -> Callable[[tuple[str, ...]], _Candidates]:
+def _create_candidate_cache(view: SynopsisView) -> Callable[[tuple[str, ...]], _Candidates]:
     return functools.lru_cache(_MAX_CACHED_LIST_COUNT)(functools.partial(_list_candidates, view.synopses))
 
 
@@ -187,7 +187,7 @@ def _fill_choice(
 
 
 def _list_all_strata(
-    view: TableView, index: int, columns: tuple[str, ...], *strides: int
+    view: SynopsisView, index: int, columns: tuple[str, ...], *strides: int
 ) -> tuple[np.ndarray, np.ndarray]:
     codes = view.synopses[index].stratum_codes[columns]
     group_ids = np.zeros(codes.shape[1], np.int64)
@@ -197,7 +197,7 @@ def _list_all_strata(
 
 
 def choose_strata(
-    view: TableView, conditions: Conditions, strides: Mapping[str, int], range_count: int
+    view: SynopsisView, conditions: Conditions, strides: Mapping[str, int], range_count: int
 ) -> Iterator[tuple[int, tuple[str, ...], np.ndarray, np.ndarray]]:
     """For each synopsis in the time ranges, yield its index, the columns of a set, and its strata and their group ids.
 

@@ -7,19 +7,19 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.model.estimation.store import SharedResults, StoredSynopsis
 from draftmark.scan.predicates import collect_columns, collect_input_columns
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.expressions import build_needs_exact_error
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 
 def collect_all_columns(aggregation: Aggregation) -> set[str]:
     return collect_input_columns(aggregation) | collect_columns(aggregation.predicate)
 
 
-class Dictionary(NamedTuple):
+class MergedDictionary(NamedTuple):
     """`values` begin with NULL. `code_maps[i]` has their index by code of synopsis i, which may lack the column."""
 
     values: pa.Array
@@ -27,7 +27,7 @@ class Dictionary(NamedTuple):
     own_codes: np.ndarray  # int32 [synopsis, index in `values`]: the inverse, or -1.
 
 
-def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_type: pa.DataType) -> Dictionary:
+def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_type: pa.DataType) -> MergedDictionary:
     """The order is that of the newest synopsis, so that the strata of most synopses visit the cells in sequence."""
     values, code_maps = pa.nulls(1, value_type), list[np.ndarray]()
     for stored in reversed(synopses):
@@ -40,10 +40,10 @@ def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_typ
     own_codes = np.full((len(synopses), len(values)), -1, np.int32)
     for row, codes in zip(own_codes, code_maps, strict=True):
         row[codes] = np.arange(len(codes))
-    return Dictionary(values, code_maps, own_codes)
+    return MergedDictionary(values, code_maps, own_codes)
 
 
-def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, Dictionary]:
+def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, MergedDictionary]:
     """Return those of the categories with a stratum set of their own. Few queries need any other."""
     value_types = {
         name: values.type
@@ -54,16 +54,16 @@ def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, D
     return {name: _unite_dictionaries(synopses, name, value_type) for name, value_type in value_types.items()}
 
 
-def _is_category(view: "TableView", name: str) -> bool:
+def _is_category(view: "SynopsisView", name: str) -> bool:
     return name in view.schema.group_columns or view.schema.get_column(name).storage_type is StorageType.TEXT
 
 
-class TableView(SharedResults):
+class SynopsisView(SharedResults):
     def __init__(
         self,
         schema: TableSchema,
         synopses: Sequence[StoredSynopsis],
-        dictionaries: Mapping[str, Dictionary] | None = None,
+        dictionaries: Mapping[str, MergedDictionary] | None = None,
     ) -> None:
         """`dictionaries` are from `unite_listed_dictionaries`. Any other is united when a query needs it."""
         self.schema, self.synopses = schema, synopses
@@ -78,7 +78,7 @@ class TableView(SharedResults):
             self._regrouped_columns |= {n for n in names if schema.get_column(n).storage_type is not StorageType.TEXT}
         self._dictionaries = dict(dictionaries or {})
 
-    def get_dictionary(self, name: str) -> Dictionary:
+    def get_dictionary(self, name: str) -> MergedDictionary:
         if name not in self._dictionaries:
             storage_type = self.schema.get_column(name).storage_type
             value_type = pa.string() if storage_type is StorageType.TEXT else ARROW_TYPES[storage_type]

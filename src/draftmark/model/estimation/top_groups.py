@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.estimation.answers import concatenate_groups
 from draftmark.model.estimation.axes import MAX_DENSE_VALUE_COUNT
 from draftmark.model.estimation.cell_state import MAX_ROWS, MAX_SUM, MODEL_ROWS, MODEL_SUM
@@ -29,7 +30,6 @@ from draftmark.model.synopsis.priorities import FRACTIONS
 from draftmark.sql.aggregation import And, ColumnKey, GroupEstimates, Measure, RangeCondition, TopGroups
 from draftmark.sql.execution.precision import convert_to_floats
 from draftmark.sql.planning.predicate_algebra import ALL_ROWS
-from draftmark.storage_types import StorageType
 
 _CANDIDATE_FACTOR, _EXTRA_CANDIDATE_COUNT = 3, 20
 _MIN_PRUNED_FACTOR = 4  # With fewer groups per candidate, a second round costs more than pruning saves.

@@ -4,9 +4,10 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting import kernels
 from draftmark.model.fitting.columns import Dictionary, get_dtype, get_value_type, is_category
-from draftmark.model.fitting.grids import Projection
+from draftmark.model.fitting.grids import MeasureMapping
 from draftmark.model.fitting.plan import Resolution, SetPlan, get_resolution
 from draftmark.model.fitting.sampling import concatenate_samples
 from draftmark.model.fitting.sketches import SketchMerger
@@ -14,7 +15,6 @@ from draftmark.model.fitting.strata import SetBuilder
 from draftmark.model.fitting.time_ranges import TimeRangeBuilder
 from draftmark.model.synopsis.parts import NO_BINS, NULL_CODE, ColumnSummary, Moment, Sample, StratumSet, Synopsis
 from draftmark.model.synopsis.structure import NULL_BIN, Structure
-from draftmark.schema import TableSchema
 
 
 class SummaryBuilder:
@@ -122,11 +122,11 @@ class SynopsisBuilder:
         self.row_count += synopsis.row_count
         self.has_attained_extremes &= synopsis.has_attained_extremes
 
-    def _project_moments(self, synopsis: Synopsis, names: set[str]) -> Projection:
+    def _project_moments(self, synopsis: Synopsis, names: set[str]) -> MeasureMapping:
         moments = {Moment("nulls", name): 0 for name in self.measures if name not in names}
         moments |= {moment: index for index, moment in enumerate(synopsis.moments)}
         indices = np.array([moments.get(moment, -1) for moment in self.moments])
-        return Projection(indices, np.maximum(indices[1 : 1 + len(self.measures)] - 1, -1))
+        return MeasureMapping(indices, np.maximum(indices[1 : 1 + len(self.measures)] - 1, -1))
 
     def _add_set(
         self,
@@ -134,7 +134,7 @@ class SynopsisBuilder:
         stratum_set: StratumSet,
         code_maps: dict[str, np.ndarray],
         moment_count: int,
-        projection: Projection,
+        projection: MeasureMapping,
     ) -> None:
         for tier in stratum_set.tiers:
             codes = {name: code_maps[name][own] for name, own in zip(stratum_set.columns, tier.codes, strict=True)}

@@ -4,11 +4,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.arrays.table_sizes import combine_column
+from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.synopsis.parts import NULL_CODE
-from draftmark.schema import Column, TableSchema
-from draftmark.storage_types import ARROW_TYPES, StorageType
-from draftmark.table_sizes import combine_column
 
 
 def is_category(schema: TableSchema, column: Column) -> bool:

@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.coarsening import thin_sample
@@ -21,7 +22,6 @@ from draftmark.model.fitting.reports import encode_under_plan
 from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.synopsis.parts import NULL_CODE, StratumSet, Synopsis
-from draftmark.schema import TableSchema
 
 
 class EncodedFile(NamedTuple):

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting import kernels, sampling
 from draftmark.model.fitting.bins import find_bins
 from draftmark.model.fitting.builder import SynopsisBuilder
@@ -16,7 +17,6 @@ from draftmark.model.fitting.sketches import SketchFolder, index_hours
 from draftmark.model.synopsis.parts import NULL_CODE, Moment, Sample, Synopsis
 from draftmark.model.synopsis.priorities import FRACTIONS, MAX_LEVEL
 from draftmark.model.vectors import allocate_aligned
-from draftmark.schema import TableSchema
 
 _BLOCK_VALUE_COUNT = 1 << 21
 _BLOCK_BYTES = 128 << 20  # Only long texts reach it.

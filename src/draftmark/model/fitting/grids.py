@@ -14,7 +14,7 @@ from draftmark.model.vectors import allocate_aligned
 _MAX_FINE_BIN_COUNT = 256
 
 
-class Projection(NamedTuple):
+class MeasureMapping(NamedTuple):
     """For each moment and measure of a builder, its index in an added synopsis, or -1 if it is zero or NULL there."""
 
     moments: np.ndarray
@@ -31,7 +31,9 @@ def _grow_array(array: np.ndarray, *min_lengths: int) -> np.ndarray:
     return grown
 
 
-def _project_measures(source: np.ndarray, projection: Projection, missing: float | tuple[float, float]) -> np.ndarray:
+def _project_measures(
+    source: np.ndarray, projection: MeasureMapping, missing: float | tuple[float, float]
+) -> np.ndarray:
     padding = np.full((len(source), 1, *source.shape[2:]), missing)
     return np.concatenate([source, padding], axis=1)[:, projection.measures]
 
@@ -62,7 +64,7 @@ class GridBuilder:
         return slots[indices[old_count:]]
 
     def add_grid(
-        self, grid: Grid, sources: np.ndarray, targets: np.ndarray, entries: np.ndarray, projection: Projection
+        self, grid: Grid, sources: np.ndarray, targets: np.ndarray, entries: np.ndarray, projection: MeasureMapping
     ) -> None:
         """Add the strata `sources` of `grid` to `targets`. `entries` has the target of each entry of `grid`."""
         slots = self.reserve_buckets(grid.starts, grid.ends, targets.max() + 1)
@@ -122,7 +124,7 @@ class TierBuilder:
         totals, bins = (grids[0].values, slots[0]), (grids[-1].values, slots[-1])
         kernels.add_rows(block, order, kernels.TierGrids(*totals, *bins, self._entries, self._extremes))
 
-    def add_tier(self, tier: Tier, sources: np.ndarray, targets: np.ndarray, projection: Projection) -> None:
+    def add_tier(self, tier: Tier, sources: np.ndarray, targets: np.ndarray, projection: MeasureMapping) -> None:
         """Add the strata `sources` of `tier`, whose resolution is at least that of `self`, to `targets`."""
         for grid in filter(None, (self._totals, self._bins)):
             grid.reserve_strata(len(self.stratum_ids))

@@ -12,11 +12,11 @@ import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import LEARNED_NAME_PREFIX, Column, TableSchema
 from draftmark.errors import DraftmarkError
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.scan.predicates import collect_columns, match_rows
-from draftmark.schema import LEARNED_NAME_PREFIX, Column, TableSchema
 from draftmark.sql.aggregation import Predicate, RowExpression
 from draftmark.sql.evaluation.row_expressions import collect_expression_columns, evaluate_rows
 from draftmark.sql.expressions import FLOAT_TYPES

@@ -5,13 +5,13 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.sampling import choose_level, compute_expected_count
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.schema import TableSchema
 
 # A merger holds about three decoded copies of a file, with up to 8 bytes a value.
 MAX_SAMPLE_VALUE_COUNT = 32_000_000

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting.builder import SynopsisBuilder
 from draftmark.model.fitting.columns import Dictionary
 from draftmark.model.fitting.plan import NO_STRUCTURE, Resolution, SetPlan
@@ -13,7 +14,6 @@ from draftmark.model.fitting.sampling import clear_sample, filter_sample
 from draftmark.model.fitting.sketches import subtract_sketches
 from draftmark.model.synopsis.parts import ColumnSummary, Grid, Moment, Sample, StratumSet, Synopsis, Tier
 from draftmark.model.synopsis.structure import Structure
-from draftmark.schema import TableSchema
 
 _REMOVED = Moment("removed")
 _EPSILON = 2.0**-53

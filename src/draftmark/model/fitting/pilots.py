@@ -8,6 +8,8 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.arrays.table_sizes import measure_decoded_table
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.reference import create_reference
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.folding import fit_synopsis
@@ -19,8 +21,6 @@ from draftmark.model.fitting.reports import ReportFormat, add_reports, create_in
 from draftmark.model.fitting.resolutions import Budget
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.synopsis.parts import Synopsis, Tier
-from draftmark.schema import TableSchema
-from draftmark.table_sizes import measure_decoded_table
 
 _COUNTS_FORMAT = ReportFormat(is_delta=False, host_count=1, is_lossless=True)
 _MAX_PILOT_BYTES = 128 << 20

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.fitting.time_buckets import MAX_WIDTH, TimeAxis
-from draftmark.model.stratum_index import StratumIndex
+from draftmark.model.stratum_index import StratumNumbering
 from draftmark.model.synopsis.parts import NO_BINS, Moment, Tier
 from draftmark.model.synopsis.structure import Structure
 
@@ -64,9 +64,9 @@ class SetPlan(msgspec.Struct, frozen=True, eq=False, dict=True):
         return np.hstack([np.zeros((len(self.columns), 0), np.int32), *(tier.codes for tier in self.tiers)])
 
     @cached_property
-    def stratum_index(self) -> StratumIndex:
+    def stratum_index(self) -> StratumNumbering:
         """A stratum's id is its position in `list_codes`."""
-        return StratumIndex(self.list_codes())
+        return StratumNumbering(self.list_codes())
 
 
 class SizeFunction(msgspec.Struct, frozen=True, eq=False):

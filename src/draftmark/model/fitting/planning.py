@@ -7,6 +7,8 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.arrays.table_sizes import compact_dictionary
+from draftmark.catalog.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.model.fitting.columns import (
     Dictionary,
     get_value_type,
@@ -24,8 +26,6 @@ from draftmark.model.fitting.sketch_planning import plan_sketches
 from draftmark.model.fitting.structures import fits_as_well, learn_structure
 from draftmark.model.fitting.time_buckets import MAX_WIDTH, create_time_axis, find_core_ranges
 from draftmark.model.synopsis.parts import ROWS, Moment, Synopsis
-from draftmark.schema import LEARNED_NAME_PREFIX, TableSchema
-from draftmark.table_sizes import compact_dictionary
 
 _MAX_PILOT_VALUE_COUNT = 10_000_000
 _MAX_KNOWN_VALUE_COUNT = 1 << 17  # Of one dictionary. Further values are new strata in every synopsis.

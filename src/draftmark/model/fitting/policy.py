@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.synopsis_format import Precision
 from draftmark.model.fitting.coarsening import coarsen_grids
 from draftmark.model.fitting.columns import read_arrays, read_measures
@@ -18,7 +19,6 @@ from draftmark.model.fitting.sampling import calibrate_sizes, choose_level
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.sketch_planning import get_sketch_file_share
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.schema import TableSchema
 
 _MAX_OUTSIDE_SHARE = 0.1
 _MIN_GRID_VALUE_BYTES = 1.2

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.synopsis_format import LOSSLESS, Precision, decode_synopsis, encode_synopsis
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import merge_synopses
@@ -19,7 +20,6 @@ from draftmark.model.fitting.planning import create_counting_plan, create_delta_
 from draftmark.model.fitting.policy import choose_precision
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.schema import TableSchema
 
 _INITIAL_SAMPLED_ROW_SHARE = 0.2  # The expected encoded size of a sampled row, relative to its raw bytes.
 # Reusing a delta plan reuses the indexes of its strata.

@@ -6,12 +6,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_roles import is_identifier_name
+from draftmark.catalog.column_roles import is_identifier_name
+from draftmark.catalog.schema import LEARNED_NAME_PREFIX, TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.fitting.bins import MAX_SMALL_DOMAIN
 from draftmark.model.fitting.columns import Dictionary, get_value_type, is_category, read_numbers
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import LEARNED_NAME_PREFIX, TableSchema
-from draftmark.storage_types import StorageType
 
 _MAX_MEAN_TEXT_BYTES = 64
 _MAX_TIME_CORRELATION = 0.9

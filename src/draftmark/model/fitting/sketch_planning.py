@@ -2,8 +2,9 @@
 
 import pyarrow as pa
 
-from draftmark.column_roles import is_identifier_name
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_roles import is_identifier_name
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.storage_types import StorageType
 from draftmark.model.fitting.columns import read_arrays
 from draftmark.model.fitting.plan import Plan, SketchPlan
 from draftmark.model.fitting.resolutions import Budget
@@ -12,7 +13,6 @@ from draftmark.model.fitting.sketches import MAX_BUCKET_COUNT, MAX_CELL_COUNT, M
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.model.synopsis.sketches import MAX_SKETCH_BYTES, NO_KEY_COLUMN
 from draftmark.sql.time_zones import DAY_US
-from draftmark.storage_types import StorageType
 
 _FILE_SHARE, _KEYED_FILE_SHARE = 0.08, 0.03  # Of `FittingSettings.file_share`, for sets without and with keys.
 _MANY_HOSTS_REPORT_SHARE = 0.1  # Of `FittingSettings.report_share`. Each reporter sends sketches of the full size.

@@ -9,11 +9,11 @@ import pyarrow as pa
 from datasketches import hll_sketch, hll_union
 from msgspec.structs import replace
 
+from draftmark.arrays.sorting import sort_by_key
 from draftmark.model.fitting.plan import SketchPlan
 from draftmark.model.fitting.time_buckets import HOUR
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.model.synopsis.sketches import LOG_REGISTER_COUNT, SketchCell, SketchSet, add_cells, update_sketch
-from draftmark.sorting import sort_by_key
 from draftmark.sql.arrays import encode_groups
 
 MAX_BUCKET_COUNT, MAX_CELL_COUNT = 1024, 4096  # Of one set. They limit the memory and the time of a query.

@@ -5,10 +5,10 @@ from itertools import pairwise
 import numpy as np
 
 from draftmark.model.fitting import kernels
-from draftmark.model.fitting.grids import Projection, TierBuilder
+from draftmark.model.fitting.grids import MeasureMapping, TierBuilder
 from draftmark.model.fitting.kernels import NO_TIER
 from draftmark.model.fitting.plan import Resolution, SetPlan
-from draftmark.model.stratum_index import StratumIndex
+from draftmark.model.stratum_index import StratumNumbering
 from draftmark.model.synopsis.parts import NO_BINS, Moment, StratumSet, Tier
 from draftmark.model.synopsis.structure import Structure
 
@@ -21,8 +21,8 @@ class SetBuilder:
 
     def __init__(self, plan: SetPlan, structure: Structure, moments: tuple[Moment, ...]) -> None:
         self.columns, self._plan, self._structure = plan.columns, plan, structure
-        self._identity = Projection(np.arange(len(moments)), np.arange(sum(each.kind == "sum" for each in moments)))
-        self._pairs = StratumIndex(np.zeros((2, 0), np.int32))
+        self._identity = MeasureMapping(np.arange(len(moments)), np.arange(sum(each.kind == "sum" for each in moments)))
+        self._pairs = StratumNumbering(np.zeros((2, 0), np.int32))
         self._planned_resolutions = [*(tier.resolution for tier in plan.tiers), plan.default]
         self._planned_stops = np.cumsum([tier.codes.shape[1] for tier in plan.tiers], dtype=np.int64)
         self._unplanned_count = 0
@@ -71,7 +71,7 @@ class SetBuilder:
             if stop > start:
                 tier.add_rows(block, order[start:stop])
 
-    def add_tier(self, tier: Tier, codes: list[np.ndarray], resolution: Resolution, projection: Projection) -> None:
+    def add_tier(self, tier: Tier, codes: list[np.ndarray], resolution: Resolution, projection: MeasureMapping) -> None:
         """Add `tier`, whose strata have `codes` here. Each gets the coarser of its resolution and `resolution`."""
         ids = self._find_ids(codes, tier.codes.shape[1])
         if len(new_ids := ids[self._locations[ids, 0] == NO_TIER]):

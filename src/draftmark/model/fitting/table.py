@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.plan import NO_STRUCTURE
@@ -14,7 +15,6 @@ from draftmark.model.fitting.planning import choose_pilot_rate, create_counting_
 from draftmark.model.fitting.policy import choose_sample_level, choose_settled_budget, create_shared_plan
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.schema import TableSchema
 
 ChunkReader = Callable[[], Iterable[pa.Table]]
 

@@ -3,13 +3,13 @@
 import numpy as np
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.fitting import files, pilots
 from draftmark.model.fitting.limits import FileLimits, reduce_synopsis
 from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.reports import ReportFormat, add_reports, fit_report
 from draftmark.model.fitting.settings import FittingSettings
-from draftmark.schema import Column, TableSchema
 
 _ROW_COUNT = 2048
 # With these, so few rows get bins and dithered sums in several tiers.

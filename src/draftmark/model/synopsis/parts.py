@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.model.synopsis.sketches import SketchSet
 from draftmark.model.synopsis.structure import Structure
-from draftmark.schema import TableSchema
 
 NULL_CODE = 0
 NO_BINS = -1

@@ -8,7 +8,9 @@ from typing import Annotated, TypeVar
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Counter, generate_latest
 
-from draftmark.access import Privilege
+from draftmark.catalog.access import Privilege
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.request_priority import PriorityRequest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation, create_request_limit
 from draftmark.gateway.api import Gateway, QueryRequest
@@ -23,8 +25,6 @@ from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.copy import create_copy_encoder, create_copy_headers, find_copy
 from draftmark.protocols.http.messages import Request, Response, create_json_response
 from draftmark.protocols.http.result_sender import ResultSender
-from draftmark.request_priority import PriorityRequest
-from draftmark.schema import TableSchema
 
 MAX_QUERY_BODY_BYTES = 2 << 20
 MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30

@@ -11,9 +11,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.protocols.connection_limit import Evictor, UnauthenticatedConnections
 from draftmark.protocols.http.connection import IDLE_TIMEOUT_S
-from draftmark.tasks import cancel_tasks
 
 _BACKLOG_LENGTH = 4096
 _MAX_BATCH_CONNECTION_COUNT = 64

@@ -8,12 +8,12 @@ from typing import Protocol
 
 import pyarrow as pa
 
+from draftmark.arrays.table_sizes import MAX_SLICE_BYTES
+from draftmark.concurrency.request_priority import ThreadPacer
 from draftmark.gateway.api import QueryResult, StreamedResult
 from draftmark.protocols.http.messages import JSON_HEADERS, Request, Response
 from draftmark.protocols.http.results import ArrowEncoder, JsonEncoder, encode_arrow, encode_json
 from draftmark.protocols.result_limit import MAX_UNCOUNTED_RESULT_BYTES, RESULT_LIMIT, ResultHolder, add_buffer_bytes
-from draftmark.request_priority import ThreadPacer
-from draftmark.table_sizes import MAX_SLICE_BYTES
 
 _ARROW_CONTENT_TYPE = b"application/vnd.apache.arrow.stream"
 _ARROW_HEADERS = b"Content-Type: %b\r\n" % _ARROW_CONTENT_TYPE

@@ -8,11 +8,11 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import WRITE_OPTIONS, encode_messages, list_stream_buffers
+from draftmark.arrays.arrow_streams import WRITE_OPTIONS, encode_messages, list_stream_buffers
+from draftmark.arrays.table_sizes import slice_table
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 from draftmark.sql.planning.plan import find_may_be_empty_index
-from draftmark.table_sizes import slice_table
 
 _JSON_SLICE_BYTES = 512 << 10
 _ARROW_SLICE_BYTES = 2 << 20

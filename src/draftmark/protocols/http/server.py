@@ -13,6 +13,7 @@ import httptools
 import msgspec
 from prometheus_client import CollectorRegistry
 
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import CapacityLimit
 from draftmark.gateway.api import Gateway, User
@@ -23,7 +24,6 @@ from draftmark.protocols.http.handlers import Handlers
 from draftmark.protocols.http.json_rows import compile_json_kernel
 from draftmark.protocols.http.listener import Listener
 from draftmark.protocols.http.messages import JSON_HEADERS, Request, Response
-from draftmark.tasks import cancel_tasks
 
 MAX_CONNECTION_COUNT = 8192
 MAX_PIPELINED_BYTES = 128 << 20

@@ -3,10 +3,10 @@
 import re
 from dataclasses import dataclass, field
 
+from draftmark.catalog.schema import MAX_NAME_BYTES
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.settings import READ_ONLY_SETTING
 from draftmark.protocols.postgres.statements import Statement
-from draftmark.schema import MAX_NAME_BYTES
 
 
 @dataclass(frozen=True)
@@ -17,7 +17,7 @@ class SetValues:
 
 
 @dataclass(frozen=True)
-class Show:
+class ShowSetting:
     name: str
 
 
@@ -44,7 +44,7 @@ class ResetAll:
     tag: str
 
 
-Command = SetValues | Show | ControlTransaction | ControlSavepoint | Deallocate | ResetAll
+Command = SetValues | ShowSetting | ControlTransaction | ControlSavepoint | Deallocate | ResetAll
 _COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard", "close", "unlisten"}).union(
     {"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}
 )
@@ -105,7 +105,7 @@ def parse_command(sql: str) -> Command:
         return ResetAll("RESET" if match[1].lower() == "reset" else "DISCARD ALL")
     if match := match_text(rf"(show|reset) (time zone|transaction isolation level|{_NAME})"):
         name = _resolve_name(match[2])
-        return Show(name) if match[1].lower() == "show" else SetValues("RESET", {name: None})
+        return ShowSetting(name) if match[1].lower() == "show" else SetValues("RESET", {name: None})
     if match := match_text(rf"deallocate (?:prepare )?(?:all|({_NAME}))"):
         return Deallocate(match[1] and _fold_name(match[1]))
     if match := match_text(rf"(close) all|unlisten (?:\*|{_NAME})"):  # There are no cursors or channels.

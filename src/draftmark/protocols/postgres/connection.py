@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
-from draftmark.protocols.postgres.frontend import FrameDecoder
+from draftmark.protocols.postgres.frontend import FrontendDecoder
 
 _READ_BYTES = 1 << 16
 _MAX_BUFFERED_BYTES = 1 << 16
@@ -43,7 +43,7 @@ class ClientReader(asyncio.StreamReader):
             self.on_disconnect()
 
 
-class Connection:
+class PostgresConnection:
     """Output is held until the client has nothing more to process, so that a pipelined query costs one write."""
 
     def __init__(self, reader: ClientReader, writer: asyncio.StreamWriter, limit: CapacityLimit) -> None:
@@ -51,7 +51,7 @@ class Connection:
         self._limit = limit
         self._reader = reader
         self._writer = writer
-        self._decoder = FrameDecoder()
+        self._decoder = FrontendDecoder()
         self._output = bytearray()
         self.on_flush: Callable[[], None] = lambda: None
 

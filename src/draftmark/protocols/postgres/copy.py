@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.arrays.table_sizes import MAX_SLICE_BYTES, combine_column, slice_table
 from draftmark.protocols.postgres.backend import encode_command_complete, encode_message
 from draftmark.protocols.postgres.data_rows import RowEncoder, format_floats, wrap_as_binary
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
@@ -18,7 +19,6 @@ from draftmark.protocols.postgres.results import Result
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ResultColumn
 from draftmark.protocols.postgres.values import encode_value
-from draftmark.table_sizes import MAX_SLICE_BYTES, combine_column, slice_table
 
 _COPY_DATA = b"d"
 _BINARY_HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)

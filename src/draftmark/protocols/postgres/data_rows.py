@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import TYPE_DESCRIPTIONS
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS
 from draftmark.protocols.batch_cells import TextStyle, convert_batch
 from draftmark.protocols.cells import (
     BOOLEAN,

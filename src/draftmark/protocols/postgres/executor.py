@@ -10,15 +10,19 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from draftmark.arrays.table_sizes import estimate_table_bytes
+from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.fair_share import ResultT
+from draftmark.concurrency.query_budget import QueryBudget
+from draftmark.concurrency.request_priority import PriorityRequest
 from draftmark.errors import DraftmarkError
-from draftmark.fair_share import ResultT
 from draftmark.gateway.api import Gateway, PreparedInsert
 from draftmark.gateway.long_statements import run_sql_work
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_relations
 from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, reads_only_catalog
-from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.connection import PostgresConnection
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.parameter_types import bind_placeholders, complete_oids, find_explicit_oids
 from draftmark.protocols.postgres.results import Result, convert_answer, describe_answer
@@ -26,14 +30,10 @@ from draftmark.protocols.postgres.settings import IDEMPOTENCY_KEY_SETTING, Setti
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
 from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
-from draftmark.query_budget import QueryBudget
-from draftmark.request_priority import PriorityRequest
-from draftmark.schema import TableSchema
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.parsing.statements import Statement as ParsedStatement
 from draftmark.sql.parsing.statements import list_read_names
 from draftmark.sql.views import Relations
-from draftmark.table_sizes import estimate_table_bytes
 
 QUERY_KEYWORDS = ("select", "with", "values")
 
@@ -50,7 +50,7 @@ class Executor:
         registry: BackendRegistry,
         backend: Backend,
         settings: Settings,
-        connection: Connection,
+        connection: PostgresConnection,
     ) -> None:
         self._gateway = gateway
         self._engine = engine

@@ -29,7 +29,7 @@ class CancelRequest:
 
 
 @dataclass(slots=True)
-class Query:
+class SimpleQuery:
     sql: str
 
 
@@ -69,7 +69,7 @@ class Close:
 
 SYNC, FLUSH, CLOSE, TERMINATE, QUERY, PASSWORD = b"S", b"H", b"C", b"X", b"Q", b"p"
 REQUEST_TYPES = (b"Q", b"P", b"B", b"D", b"E", b"C")
-Request = Query | Parse | Bind | Describe | Execute | Close
+Request = SimpleQuery | Parse | Bind | Describe | Execute | Close
 
 
 def _make_violation(message: str) -> PostgresError:
@@ -123,7 +123,7 @@ class FieldReader:
             raise _make_violation("unexpected data at the end of message")
 
 
-class FrameDecoder:
+class FrontendDecoder:
     """Splits a byte stream into frames. After an error, the position in the stream is lost."""
 
     def __init__(self) -> None:
@@ -182,7 +182,7 @@ def decode_request(message_type: bytes, body: bytes) -> Request:
     request: Request
     match message_type:
         case b"Q":
-            request = Query(reader.read_string())
+            request = SimpleQuery(reader.read_string())
         case b"P":
             name, sql = reader.read_string(), reader.read_string()
             request = Parse(name, sql, [reader.read_int32() & 0xFFFFFFFF for _ in range(reader.read_count())])

@@ -11,7 +11,7 @@ from draftmark.protocols.connection_limit import ConnectionLimit, Evictor
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.backends import BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
-from draftmark.protocols.postgres.connection import ClientReader, Connection
+from draftmark.protocols.postgres.connection import ClientReader, PostgresConnection
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.executor import Executor
 from draftmark.protocols.postgres.frontend import CancelRequest
@@ -51,7 +51,7 @@ class PostgresServer:
         return asyncio.StreamReaderProtocol(reader, lambda _, writer: self._accept_client(reader, writer))
 
     def _accept_client(self, reader: ClientReader, writer: asyncio.StreamWriter) -> None:
-        connection = Connection(reader, writer, self._request_bytes)
+        connection = PostgresConnection(reader, writer, self._request_bytes)
 
         def evict_connection() -> None:
             _send_fatal_error(connection, _build_connection_limit_error())
@@ -67,7 +67,7 @@ class PostgresServer:
         task.add_done_callback(close_connection)
         self._connection_limit.add_connection(evict_connection, writer.get_extra_info("peername"))
 
-    async def _serve_client(self, connection: Connection, evict: Evictor) -> None:
+    async def _serve_client(self, connection: PostgresConnection, evict: Evictor) -> None:
         try:
             async with asyncio.timeout(AUTHENTICATION_TIMEOUT_S):
                 startup = await read_startup(connection, self._ssl_context)
@@ -98,7 +98,7 @@ def _build_connection_limit_error() -> PostgresError:
     return PostgresError(SqlState.TOO_MANY_CONNECTIONS, message)
 
 
-def _send_fatal_error(connection: Connection, error: PostgresError) -> None:
+def _send_fatal_error(connection: PostgresConnection, error: PostgresError) -> None:
     connection.write(encode_report("FATAL", error.state, error.message))
 
 

@@ -14,13 +14,14 @@ from typing import Any
 
 import pyarrow as pa
 
+from draftmark.arrays.table_sizes import count_slice_rows
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
 from draftmark.gateway.users import SessionExpiredError
 from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
-from draftmark.protocols.postgres.connection import Connection, SkippedFrameError
+from draftmark.protocols.postgres.connection import PostgresConnection, SkippedFrameError
 from draftmark.protocols.postgres.copy import Copy, CopyEncoder, parse_copy
 from draftmark.protocols.postgres.data_rows import RowEncoder
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
@@ -35,7 +36,6 @@ from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.parsing.postgres_grammar import list_database_names
 from draftmark.sql.parsing.statements import DropUser, is_irreversible
 from draftmark.sql.time_zones import load_time_zone
-from draftmark.table_sizes import count_slice_rows
 
 MAX_PREPARED_STATEMENT_COUNT = 2_000
 MAX_PREPARED_BYTES = 16 << 20
@@ -91,7 +91,9 @@ def _has_select(statement: Statement) -> bool:
 
 
 class Session:
-    def __init__(self, connection: Connection, executor: Executor, backend: Backend, settings: Settings) -> None:
+    def __init__(
+        self, connection: PostgresConnection, executor: Executor, backend: Backend, settings: Settings
+    ) -> None:
         self._connection = connection
         self._executor = executor
         self._backend = backend
@@ -171,7 +173,7 @@ class Session:
             async with self._backend.run_cancelable(self._settings.statement_timeout_s):
                 await self._pending_statements.analyze_statements(kept_count=MAX_PENDING_COUNT - 1)
         match request:
-            case frontend.Query(sql):
+            case frontend.SimpleQuery(sql):
                 self._prepared_statements.pop("", None)
                 await self._run_query_message(await self._split_statements(sql))
             case frontend.Parse():
@@ -443,10 +445,10 @@ class Session:
                 for name, value in values.items():
                     self._settings.set_value(name, value, is_local)
                 return Result(tag)
-            case commands.Show("all"):
+            case commands.ShowSetting("all"):
                 columns = [ResultColumn(name, Oid.TEXT) for name in ("name", "setting", "description")]
                 return Result("SHOW", columns, sorted(self._settings.values.items()), constants=[""])
-            case commands.Show(name):
+            case commands.ShowSetting(name):
                 name, value = self._settings.get_value(name)
                 return Result("SHOW", [ResultColumn(name, Oid.TEXT)], [(value,)])
             case commands.ControlTransaction(tag, is_open, modes):

@@ -10,7 +10,7 @@ from draftmark.gateway.api import Gateway, User
 from draftmark.gateway.request_settings import QUOTA_NAMES
 from draftmark.gateway.users import is_too_long
 from draftmark.protocols.postgres import backend
-from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.connection import PostgresConnection
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import (
     MAX_STARTUP_BYTES,
@@ -29,7 +29,7 @@ _APPLICATION_DEFAULTS = {"dbt": {"draftmark.mode": "exact", "draftmark.answer_co
 _OPTION = re.compile(r"\s*(?:-c\s*|--)([\w.-]+)=((?:[^\s\\]|\\.)*+)\s*")
 
 
-async def read_startup(connection: Connection, ssl_context: ssl.SSLContext | None) -> Startup | CancelRequest:
+async def read_startup(connection: PostgresConnection, ssl_context: ssl.SSLContext | None) -> Startup | CancelRequest:
     """With `ssl_context`, only a cancel request may arrive unencrypted, since older libpq sends it that way."""
     is_encrypted = False
     for _ in range(3):  # At most a GSS request and an SSL request precede the startup message.
@@ -48,7 +48,7 @@ async def read_startup(connection: Connection, ssl_context: ssl.SSLContext | Non
     raise PostgresError(SqlState.PROTOCOL_VIOLATION, "too many encryption requests")
 
 
-async def authenticate_user(connection: Connection, startup: Startup, gateway: Gateway) -> User:
+async def authenticate_user(connection: PostgresConnection, startup: Startup, gateway: Gateway) -> User:
     extensions = [name for name in startup.parameters if name.startswith("_pq_.")]
     if startup.minor_version or extensions:
         connection.write(backend.encode_protocol_negotiation(extensions))
@@ -91,7 +91,7 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     return user
 
 
-async def _read_password_message(connection: Connection) -> bytes:
+async def _read_password_message(connection: PostgresConnection) -> bytes:
     message_type, body = await connection.read_frame(MAX_STARTUP_BYTES)
     if message_type != PASSWORD:
         raise PostgresError(

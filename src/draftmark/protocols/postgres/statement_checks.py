@@ -83,7 +83,7 @@ class PendingStatements:
         await check_syntax(self._executor, statement, ["NULL"] * len(oids), is_strict=True)
         if commands.is_session_command(statement):
             command = commands.parse_command(statement.bind_parameters(["NULL"] * len(oids)))
-            if isinstance(command, commands.Show) and command.name != "all":
+            if isinstance(command, commands.ShowSetting) and command.name != "all":
                 self._settings.get_value(command.name)
         elif statement.keyword != "copy":
             await self._executor.describe_statement(statement, oids)

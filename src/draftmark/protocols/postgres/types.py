@@ -3,8 +3,8 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from draftmark.column_types import TYPE_DESCRIPTIONS
-from draftmark.schema import Column
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS
+from draftmark.catalog.schema import Column
 
 
 class Oid(IntEnum):

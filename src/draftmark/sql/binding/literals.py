@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from draftmark.catalog.ticks import convert_to_microseconds
 from draftmark.errors import DraftmarkError
 from draftmark.sql.evaluation.numbers import MAX_DIGIT_COUNT, build_range_error, parse_decimal
 from draftmark.sql.expressions import (
@@ -29,7 +30,6 @@ from draftmark.sql.time_zones import (
     convert_time_zone,
     resolve_time_zone,
 )
-from draftmark.ticks import convert_to_microseconds
 
 # The years 1 to 9999.
 MIN_TIMESTAMP_US, MAX_TIMESTAMP_US = -62_135_596_800 * SECOND_US, 253_402_300_800 * SECOND_US - 1

@@ -2,8 +2,8 @@
 
 from functools import lru_cache
 
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.sql.binding.binder import ScopeColumn
 from draftmark.sql.expressions import Expression, SqlType, TableColumn, create_call
 

@@ -14,7 +14,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import ByteScope, charge_bytes, check_budget
+from draftmark.arrays.table_sizes import measure_decoded_array
+from draftmark.concurrency.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval, concatenate_intervals, is_exact_interval
@@ -49,7 +50,6 @@ from draftmark.sql.expressions import (
     create_call,
     walk_expression,
 )
-from draftmark.table_sizes import measure_decoded_array
 
 # These are monotonic in each argument, so their extremes are at the corners of the arguments' bounds.
 _MONOTONIC_OPERATORS = frozenset(

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import TYPE_DESCRIPTIONS
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy
 from draftmark.sql.binding.literals import MAX_TIMESTAMP_US, MIN_TIMESTAMP_US
 from draftmark.sql.evaluation.numbers import build_range_error, parse_decimal

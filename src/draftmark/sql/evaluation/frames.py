@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import charge_bytes
+from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import convert_to_numpy, find_rows
 from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array, unify_array_types

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from draftmark.query_budget import charge_bytes
+from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.sql.evaluation.letter_case import convert_case, match_pattern
 from draftmark.sql.evaluation.numbers import (
     DECIMAL_CONTEXT,

@@ -5,8 +5,8 @@ import re
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import check_budget
-from draftmark.table_sizes import split_by_bytes
+from draftmark.arrays.table_sizes import split_by_bytes
+from draftmark.concurrency.query_budget import check_budget
 
 _MAX_STEP_COUNT = 1 << 24  # Bytes of text times wildcards, between two checks of the deadline.
 

@@ -9,9 +9,10 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrays.arrow_streams import encode_stream
+from draftmark.arrays.table_sizes import measure_row_texts, split_by_bytes
+from draftmark.concurrency.query_budget import ByteScope
 from draftmark.errors import DraftmarkError
-from draftmark.query_budget import ByteScope
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_expression, evaluate_vector
@@ -33,7 +34,6 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.planning.fixed_point import approximate_number
 from draftmark.sql.planning.lookups import build_lookup, find_sole_lookup, tabulate_expression
-from draftmark.table_sizes import measure_row_texts, split_by_bytes
 
 # Constants travel as text, since MessagePack has neither decimals nor integers of more than 64 bits.
 _PARSERS: dict[SqlType, Any] = {

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from draftmark.arrays.table_sizes import compact_dictionary
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_mask
 from draftmark.sql.evaluation.frame_types import FRAME_TYPES, convert_to_floats
@@ -20,7 +21,6 @@ from draftmark.sql.expressions import (
     build_needs_exact_error,
     get_scale,
 )
-from draftmark.table_sizes import compact_dictionary
 
 _ZEROS: dict[Any, Any] = {pa.int64(): 0, pa.float64(): 0.0, pa.string(): "", pa.bool_(): False}
 # A Decimal operation takes microseconds, so more zero-width estimates than this are floats. See `numeric_floats`.

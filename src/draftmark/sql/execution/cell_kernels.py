@@ -10,7 +10,7 @@ import pyarrow as pa
 from numba import types
 from numba.extending import intrinsic, register_jitable
 
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 from draftmark.sql.evaluation.numeric_floats import MAX_SCALE, OPERATION_ERROR, QUOTIENT_DIGIT_COUNT
 
 # The address of the first value, that of the validity bitmap or 0, the bitmap's offset, and 1 for float64 or else 0.

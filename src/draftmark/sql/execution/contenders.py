@@ -17,14 +17,14 @@ from draftmark.sql.evaluation.vectors import Vector, store_vector
 from draftmark.sql.execution.cell_errors import compute_relative_errors, locate_interval
 from draftmark.sql.execution.cell_kernels import raise_rank_errors
 from draftmark.sql.execution.scaled_cells import find_native_column
-from draftmark.sql.execution.selection import Selection
+from draftmark.sql.execution.selection import FilteredFrame
 from draftmark.sql.expressions import TRUE, Call, Expression, SortKey
 from draftmark.sql.planning.plan import Stage, collect_slot_indices
 
 _COMPARISONS = ("<", "<=", ">", ">=")
 
 
-def compute_selection_errors(stage: Stage, selection: Selection, keeps_possible_rows: bool) -> np.ndarray | None:
+def compute_selection_errors(stage: Stage, selection: FilteredFrame, keeps_possible_rows: bool) -> np.ndarray | None:
     """Return the selection error of each row of `selection.frame`, or None if the selection is certain."""
     frame, listed = selection.frame, selection.indices
     is_cut = stage.limit is not None or stage.offset > 0

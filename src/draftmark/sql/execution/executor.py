@@ -10,8 +10,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.arrays.table_sizes import combine_column
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import (
     MAX_GROUP_COUNT,
     Aggregation,
@@ -83,7 +84,6 @@ from draftmark.sql.planning.plan import (
     WindowScan,
 )
 from draftmark.sql.planning.predicate_algebra import NO_ROWS
-from draftmark.table_sizes import combine_column
 
 _MIN_SHARE_REDUCTION = 2  # Wider intervals add contenders, so a smaller change of the miss rate repeats no query.
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from draftmark.query_budget import check_budget
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Interval
 from draftmark.sql.evaluation.evaluator import evaluate_expression
 from draftmark.sql.evaluation.frame_types import FRAME_TYPES

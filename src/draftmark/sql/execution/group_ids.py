@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.query_budget import charge_bytes
 from draftmark.sql.evaluation.frames import Frame
 from draftmark.sql.expressions import Constant
 from draftmark.sql.planning.plan import AggregateScan, Concatenation, ListedRows, Regroup, Series, Stage, WindowScan

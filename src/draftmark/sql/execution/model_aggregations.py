@@ -7,9 +7,10 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.query_budget import check_budget
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
     ColumnKey,
@@ -33,7 +34,6 @@ from draftmark.sql.planning.filters import (
     list_occupied_days,
 )
 from draftmark.sql.planning.predicate_algebra import NO_ROWS, combine_predicates
-from draftmark.storage_types import StorageType
 
 MAX_JOINED_GROUP_COUNT = 256
 

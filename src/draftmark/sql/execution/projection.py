@@ -16,7 +16,7 @@ from draftmark.sql.execution.contenders import compute_selection_errors
 from draftmark.sql.execution.group_ids import assign_group_ids
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.scaled_cells import evaluate_column
-from draftmark.sql.execution.selection import Selection, select_rows
+from draftmark.sql.execution.selection import FilteredFrame, select_rows
 from draftmark.sql.execution.visible_errors import classify_cells
 from draftmark.sql.expressions import build_needs_exact_error
 from draftmark.sql.planning.plan import Stage, collect_measures
@@ -41,7 +41,7 @@ class Projection:
     stage: Stage
     frame: Frame
     selection_errors: np.ndarray | None
-    selection: Selection
+    selection: FilteredFrame
     _row_errors: tuple[float, np.ndarray, float] | None = None  # A max_absolute_error, the errors and their maximum.
 
     @property

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from draftmark.query_budget import check_budget
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluation.evaluator import evaluate_vector

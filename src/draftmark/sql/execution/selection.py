@@ -19,7 +19,7 @@ from draftmark.sql.planning.plan import Stage, collect_slot_indices
 _SortColumns = list[tuple[pa.Array, bool]]
 
 
-class Selection(NamedTuple):
+class FilteredFrame(NamedTuple):
     frame: Frame  # With the condition applied to its existence masks.
     indices: np.ndarray | None  # The selected rows in order, or None for all rows.
     skipped_indices: np.ndarray = np.arange(0)  # The rows that OFFSET skips, in order.
@@ -95,14 +95,14 @@ def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
     return _sort_rows(columns, indices, end)
 
 
-def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Selection:
+def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> FilteredFrame:
     """With `keeps_possible_rows`, a row stays unless the condition is certainly false, so that a count has bounds."""
     if stage.offset and frame.is_certain is not None and not frame.is_certain.all():
         frame = replace(frame, is_certain=np.zeros(frame.row_count, dtype=np.bool_))
     is_ordered = bool(stage.sort_keys) or stage.limit is not None or stage.offset > 0
     if stage.condition == TRUE:
         if not is_ordered:
-            return Selection(frame, None)
+            return FilteredFrame(frame, None)
         indices, can_pass = _choose_rows(stage, frame), None
     else:
         is_true, is_always_true, can_pass = evaluate_condition(stage.condition, frame)
@@ -117,4 +117,4 @@ def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Select
         if is_ordered:
             slot_indices = collect_slot_indices(key.expression for key in stage.sort_keys)
             indices = indices[_choose_rows(stage, frame.take_rows(indices, slot_indices))]
-    return Selection(frame, indices[stage.offset :], indices[: stage.offset], can_pass)
+    return FilteredFrame(frame, indices[stage.offset :], indices[: stage.offset], can_pass)

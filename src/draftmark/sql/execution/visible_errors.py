@@ -5,12 +5,12 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 import pyarrow as pa
 
+from draftmark.arrays.table_sizes import combine_column
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.execution.cell_errors import convert_to_native, locate_interval
 from draftmark.sql.execution.cell_kernels import mark_visible_errors
 from draftmark.sql.execution.precision import ErrorTarget, is_number_type
 from draftmark.sql.planning.plan import find_may_be_empty_index
-from draftmark.table_sizes import combine_column
 
 
 def classify_cells(interval: Interval, target: ErrorTarget, requires_exact: bool) -> tuple[np.ndarray, np.ndarray]:

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import check_budget
+from draftmark.concurrency.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.binding.window_functions import Window

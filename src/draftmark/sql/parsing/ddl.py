@@ -6,10 +6,10 @@ from typing import TypeVar
 from msgspec.structs import replace
 from sqlglot.tokens import Token, TokenType
 
-from draftmark.access import PRIVILEGES, ROLES, Privilege
-from draftmark.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.access import PRIVILEGES, ROLES, Privilege
+from draftmark.catalog.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.catalog.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
 from draftmark.sql.generated_columns import format_expression
 from draftmark.sql.parsing import statements

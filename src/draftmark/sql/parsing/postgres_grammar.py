@@ -7,7 +7,7 @@ from typing import Any
 import pgparse
 from sqlglot.tokens import Token
 
-from draftmark.column_types import TYPE_DESCRIPTIONS
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.parsing.comments import WHITE_SPACE, blank_comments

@@ -11,7 +11,7 @@ from draftmark.sql.parsing.ddl import TokenReader, read_options
 from draftmark.sql.parsing.expression_syntax import PARAMETER_KEY
 from draftmark.sql.parsing.query_syntax import QueryConverter, select_all_columns
 from draftmark.sql.parsing.statements import CreateTableAs, CreateView, Insert, Select
-from draftmark.sql.parsing.syntax import Node, Source
+from draftmark.sql.parsing.syntax import FromItem, Node
 from draftmark.sql.parsing.token_rewrites import rewrite_tokens
 from draftmark.sql.parsing.tokens import build_nesting_error, check_limit, check_structure, parse_tokens
 
@@ -114,7 +114,7 @@ def parse_insert(tokens: list[Token], text: str, parameters: Parameters) -> Inse
         source = parse_select([tokens[0], *part], text, parameters, f"VALUES {_get_text(part, text)}").query.source
         assert source is not None
         rows += source.rows
-    return Insert(table_name, column_names, Select(None, select_all_columns(Source("", rows=tuple(rows)))), True)
+    return Insert(table_name, column_names, Select(None, select_all_columns(FromItem("", rows=tuple(rows)))), True)
 
 
 def _parse_create_view(reader: TokenReader, text: str, may_replace: bool) -> CreateView:
@@ -136,7 +136,7 @@ def _parse_create_table_as(reader: TokenReader, text: str, parameters: Parameter
     suffix_length = 2 * TokenReader(tokens[-2:]).accept_words("with", "data") if has_data else 3
     select = _parse_inner_query(tokens[: len(tokens) - suffix_length], text, parameters)
     if column_names:
-        query = select_all_columns(Source(table_name, (select.query,), column_names=column_names))
+        query = select_all_columns(FromItem(table_name, (select.query,), column_names=column_names))
         select = replace(select, query=replace(query, table_names=select.query.table_names))
     return CreateTableAs(table_name, select, options, if_not_exists, has_data)
 

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 from sqlglot import exp
 
-from draftmark.column_types import TYPE_DESCRIPTIONS
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS
 from draftmark.sql.binding.functions import FUNCTION_NAMES
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
 from draftmark.sql.parsing.expression_syntax import (
@@ -20,6 +20,7 @@ from draftmark.sql.parsing.expression_syntax import (
 )
 from draftmark.sql.parsing.syntax import (
     AggregateCall,
+    FromItem,
     Join,
     Literal,
     Name,
@@ -27,7 +28,6 @@ from draftmark.sql.parsing.syntax import (
     Operation,
     Query,
     SelectItem,
-    Source,
     Star,
     SubqueryNode,
     WindowCall,
@@ -112,10 +112,10 @@ def _move_series_to_source(query: Query) -> Query:
         return Name(node.name)
 
     items = tuple(replace(item, node=replace_series(item.node)) for item in query.items)
-    return replace(query, items=items, source=Source("", series=calls["generate_series"])) if calls else query
+    return replace(query, items=items, source=FromItem("", series=calls["generate_series"])) if calls else query
 
 
-def select_all_columns(source: Source) -> Query:
+def select_all_columns(source: FromItem) -> Query:
     return Query((SelectItem(Star(), _UNNAMED),), source)
 
 
@@ -188,7 +188,7 @@ def _select_all(node: exp.Expr, queries: tuple[Query, ...]) -> Query:
     """Return the rows of `queries` under the DISTINCT, ORDER BY, LIMIT and OFFSET of `node`."""
     return Query(
         items=(SelectItem(Star(), _UNNAMED),),
-        source=Source("", queries),
+        source=FromItem("", queries),
         order_by=convert_order_by(node.args.get("order")),
         limit=_convert_row_count(node.args.get("limit")),
         offset=_convert_row_count(node.args.get("offset")),
@@ -271,23 +271,23 @@ class QueryConverter:
             initial_count = self._query_count
             query = self.convert_query(node.this, outer_tables | common_tables)
             if column_names := _convert_column_aliases(node):
-                query = select_all_columns(Source(name, (query,), column_names=column_names))
+                query = select_all_columns(FromItem(name, (query,), column_names=column_names))
             common_tables[name] = query
             self._common_query_counts[id(query)] = chain([0], repeat(self._query_count - initial_count))
         return outer_tables | common_tables
 
-    def _convert_source(self, node: Any, common_tables: dict[str, Query]) -> Source:
+    def _convert_source(self, node: Any, common_tables: dict[str, Query]) -> FromItem:
         source = self._convert_relation(node, common_tables)
         if column_names := _convert_column_aliases(node):
             return replace(source, column_names=column_names)
         return replace(source, column_names=(source.alias,)) if source.series else source
 
-    def _convert_relation(self, node: Any, common_tables: dict[str, Query]) -> Source:
+    def _convert_relation(self, node: Any, common_tables: dict[str, Query]) -> FromItem:
         if type(node) is exp.Values:
-            return Source(_convert_alias(node, ""), rows=_convert_rows(node))
+            return FromItem(_convert_alias(node, ""), rows=_convert_rows(node))
         if type(node) is exp.Subquery:
             check_arguments(node, "this", "alias")
-            return Source(_convert_alias(node, ""), (self.convert_query(node.this, common_tables),))
+            return FromItem(_convert_alias(node, ""), (self.convert_query(node.this, common_tables),))
         if type(node) is not exp.Table:
             raise build_node_error(node)
         check_arguments(node, "this", "db", "catalog", "alias")
@@ -295,16 +295,16 @@ class QueryConverter:
             call = convert_expression(node.this)
             if type(call) is not Operation or call.name != "generate_series":
                 raise build_unsupported_error("a function other than generate_series() in FROM")
-            return Source(_convert_alias(node, call.name), series=call)
+            return FromItem(_convert_alias(node, call.name), series=call)
         name = convert_identifier(node.this)
         if node.args.get("db"):
             check_schema_name(convert_identifier(node.args["db"]))
         elif name in common_tables:
             self._add_query_count(next(self._common_query_counts[id(common_tables[name])]))
-            return Source(_convert_alias(node, name), (common_tables[name],))
+            return FromItem(_convert_alias(node, name), (common_tables[name],))
         if name not in self._table_names:
             self._table_names.append(name)
-        return Source(_convert_alias(node, name), table_name=name)
+        return FromItem(_convert_alias(node, name), table_name=name)
 
     def _convert_join(self, node: exp.Expr, common_tables: dict[str, Query]) -> Join:
         check_arguments(node, "this", "on", "using", "side", "kind")

@@ -2,7 +2,7 @@
 
 from sqlglot.tokens import Token
 
-from draftmark.access import PRIVILEGES
+from draftmark.catalog.access import PRIVILEGES
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.parsing import statements
 from draftmark.sql.parsing.ddl import MAX_GRANTEE_COUNT, TokenReader, parse_grant, read_list, read_user_attributes

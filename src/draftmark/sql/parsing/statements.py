@@ -5,8 +5,8 @@ from typing import Literal
 
 import msgspec
 
-from draftmark.access import Privilege, Role
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.access import Privilege, Role
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.sql.parsing.syntax import Query
 
 MAX_TEMPLATE_COUNT = 4096

@@ -76,7 +76,7 @@ class OrderItem(msgspec.Struct, frozen=True, gc=False):
     is_nulls_first: bool
 
 
-class Source(msgspec.Struct, frozen=True, gc=False):
+class FromItem(msgspec.Struct, frozen=True, gc=False):
     """An item of the FROM clause: a table, the UNION ALL of subqueries, VALUES or a series. A CTE is inlined."""
 
     alias: str
@@ -91,7 +91,7 @@ class Source(msgspec.Struct, frozen=True, gc=False):
 class Join(msgspec.Struct, frozen=True, gc=False):
     """A cross join has neither `condition` nor `using`."""
 
-    source: Source
+    source: FromItem
     condition: Node | None
     using: tuple[str, ...]
     is_left: bool
@@ -99,7 +99,7 @@ class Join(msgspec.Struct, frozen=True, gc=False):
 
 class Query(msgspec.Struct, frozen=True, gc=False):
     items: tuple[SelectItem, ...]
-    source: Source | None
+    source: FromItem | None
     joins: tuple[Join, ...] = ()
     where: Node | None = None
     group_by: tuple[Node, ...] = ()

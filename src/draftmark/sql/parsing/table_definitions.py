@@ -4,10 +4,11 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS, ColumnType
+from draftmark.catalog.replaced_rows import HIDDEN_COLUMNS
+from draftmark.catalog.schema import HIDDEN_NAME_PREFIX, Column, PrimaryKey, TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.replaced_rows import HIDDEN_COLUMNS
-from draftmark.schema import HIDDEN_NAME_PREFIX, Column, PrimaryKey, TableSchema
 from draftmark.sql.binding.literals import parse_duration
 from draftmark.sql.expressions import build_invalid_error
 from draftmark.sql.generated_columns import bind_generated_columns, rename_input
@@ -21,7 +22,6 @@ from draftmark.sql.parsing.statements import (
 )
 from draftmark.sql.parsing.tokens import check_limit, fold_identifier
 from draftmark.sql.time_zones import DAY_US
-from draftmark.storage_types import StorageType
 
 MAX_COLUMN_COUNT = 256  # As in PostgreSQL, dropped columns count.
 MAX_GROUP_COLUMN_COUNT = 4

@@ -5,9 +5,9 @@ from dataclasses import replace
 import msgspec
 import pyarrow as pa
 
-from draftmark.column_types import MAX_NUMERIC_PRECISION, TYPE_DESCRIPTIONS, ColumnType
+from draftmark.catalog.column_types import MAX_NUMERIC_PRECISION, TYPE_DESCRIPTIONS, ColumnType
+from draftmark.catalog.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql.binding.functions import Clock, build_function
 from draftmark.sql.binding.select_clauses import BoundSelect
 from draftmark.sql.expressions import Constant, SqlType, build_invalid_error

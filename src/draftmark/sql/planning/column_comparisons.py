@@ -8,8 +8,8 @@ from decimal import Decimal
 from functools import lru_cache
 from typing import Any
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate, RangeCondition, TextCondition
 from draftmark.sql.binding.literals import convert_wall_clock, parse_boolean, parse_timestamp
 from draftmark.sql.binding.operators import parse_constant

@@ -4,8 +4,9 @@ from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 
-from draftmark.column_types import ColumnType
-from draftmark.schema import TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.storage_types import StorageType
 from draftmark.sql.binding.operators import build_cast
 from draftmark.sql.binding.select_clauses import BoundSelect
 from draftmark.sql.binding.table_scope import decode_column, get_stored_values
@@ -22,7 +23,6 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.generated_columns import GeneratedColumn, bind_generated_columns
 from draftmark.sql.planning.lookups import fold_call
-from draftmark.storage_types import StorageType
 
 _Replacements = dict[Expression, Expression]
 

@@ -65,7 +65,7 @@ from draftmark.sql.planning.predicate_algebra import (
     combine_predicates,
     negate_predicate,
 )
-from draftmark.sql.planning.preimages import Cut, ValueSet, compute_preimage, is_exact_cast
+from draftmark.sql.planning.preimages import Boundary, Preimage, compute_preimage, is_exact_cast
 from draftmark.sql.planning.rewrites import Branch, split_arguments, split_branches
 from draftmark.sql.time_zones import DAY_US
 
@@ -144,10 +144,10 @@ def _list_integer_edges(values: tuple[int, ...]) -> list[int]:
     return sorted({value + 1 for value in values}.symmetric_difference(values))
 
 
-def _list_cuts(sorted_values: tuple[Any, ...], sql_type: SqlType) -> list[Cut]:
+def _list_cuts(sorted_values: tuple[Any, ...], sql_type: SqlType) -> list[Boundary]:
     if sql_type in INTEGER_TYPES:
-        return list(map(Cut, _list_integer_edges(sorted_values)))
-    return [Cut(value, is_after) for value in sorted_values for is_after in (False, True)]
+        return list(map(Boundary, _list_integer_edges(sorted_values)))
+    return [Boundary(value, is_after) for value in sorted_values for is_after in (False, True)]
 
 
 def _negate_comparison(call: Call) -> Expression:
@@ -263,8 +263,8 @@ class FilterCompiler:
         if operator == "in":
             if (column := _find_integer_column(operand)) and values[0] > -(2**63) and values[-1] < 2**63 - 1:
                 return build_range_condition(column.name, is_negated, _list_integer_edges(values), False)
-            return compute_preimage(operand, ValueSet(is_negated, _list_cuts(values, operand.type)))
-        return compute_preimage(operand, ValueSet(not is_negated, [Cut(values[0], operator == "<=")]))
+            return compute_preimage(operand, Preimage(is_negated, _list_cuts(values, operand.type)))
+        return compute_preimage(operand, Preimage(not is_negated, [Boundary(values[0], operator == "<=")]))
 
     def _compile_calendar_condition(self, condition: Expression, field_call: Call) -> Predicate | None:
         """Turn a condition on a periodic field, such as the hour, into the time ranges in which it is true."""

@@ -4,7 +4,7 @@ from fractions import Fraction
 from functools import reduce
 from typing import Any, NamedTuple
 
-from draftmark.column_types import MAX_NUMERIC_PRECISION
+from draftmark.catalog.column_types import MAX_NUMERIC_PRECISION
 from draftmark.sql.binding.operators import (
     build_and,
     build_arithmetic,

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binding.binder import Binder, ScopeColumn
 from draftmark.sql.binding.functions import Clock
@@ -29,7 +29,7 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.parsing.query_syntax import MAX_QUERY_COUNT
 from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, InsertTarget, QueryTemplate, Select
-from draftmark.sql.parsing.syntax import Join, Literal, Node, Query, Source
+from draftmark.sql.parsing.syntax import FromItem, Join, Literal, Node, Query
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.assignments import assign_outputs
 from draftmark.sql.planning.column_comparisons import ComparedColumn, compile_comparisons, list_compared_columns
@@ -179,7 +179,7 @@ class _Planner:
         key_count = len(source.outer_keys)
         return Subquery(source.index, source.kind, stage, key_count, is_series_limit and is_keyed, is_optional)
 
-    def _plan_source(self, source: Source | None) -> Relation:
+    def _plan_source(self, source: FromItem | None) -> Relation:
         if source is None:
             return Relation([], None)
         relation = self._plan_generated_rows(source) if source.rows or source.series else self._plan_relation(source)
@@ -193,7 +193,7 @@ class _Planner:
         renamed = [column._replace(name=name) for column, name in zip(relation.scope, names, strict=False)]
         return relation._replace(scope=[*renamed, *relation.scope[len(names) :]])
 
-    def _plan_generated_rows(self, source: Source) -> Relation:
+    def _plan_generated_rows(self, source: FromItem) -> Relation:
         sources: list[LookupSource] = []
         binder, time_zone = self._create_binder([], sources), self._clock.time_zone
         if source.series:
@@ -206,7 +206,7 @@ class _Planner:
         scope = [ScopeColumn(source.alias, *column) for column in zip(stage.names, stage.outputs, strict=True)]
         return Relation(scope, replace(stage, subqueries=subqueries))
 
-    def _plan_relation(self, source: Source) -> Relation:
+    def _plan_relation(self, source: FromItem) -> Relation:
         if not source.queries:
             schema = next((item for item in self._schemas[1:] if item.name == source.table_name), self._schemas[0])
             return Relation(build_table_scope(schema, source.alias), schema)
@@ -241,7 +241,7 @@ class _Planner:
 
     def _plan_subquery(self, query: Query, operand: Expression | None) -> tuple[LookupSource, Expression]:
         """Plan `operand` IN (`query`), or a scalar subquery if `operand` is None."""
-        index, relation = self._query_count + 1, self._plan_source(Source("", (query,)))
+        index, relation = self._query_count + 1, self._plan_source(FromItem("", (query,)))
         if len(relation.scope) != 1:
             raise build_invalid_error(f"a subquery in an expression must have one column, not {len(relation.scope)}")
         value = relation.scope[0].get_expression()

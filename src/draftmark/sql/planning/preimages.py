@@ -32,25 +32,25 @@ _INCREASING_FUNCTIONS = frozenset({"+", "cast", "floor", "ceil", "round", "unsca
 MAX_DAY_COUNTS = {"day": 1, "week": 7, "month": 31, "quarter": 92, "year": 366}
 
 
-class Cut(NamedTuple):
+class Boundary(NamedTuple):
     """The point just before `value`, or just after it."""
 
     value: Any
     is_after: bool = False
 
 
-class ValueSet(NamedTuple):
+class Preimage(NamedTuple):
     """A set of values, whose membership toggles at each of the sorted cuts."""
 
     starts_inside: bool
-    cuts: list[Cut]
+    cuts: list[Boundary]
 
 
-def _get_first_integer(cut: Cut) -> int:
+def _get_first_integer(cut: Boundary) -> int:
     return math.floor(cut.value) + 1 if cut.is_after else math.ceil(cut.value)
 
 
-def _build_column_condition(column: TableColumn, values: ValueSet) -> Predicate:
+def _build_column_condition(column: TableColumn, values: Preimage) -> Predicate:
     if column.type in FLOAT_TYPES:
         edges = [math.nextafter(value, math.inf) if is_after else value for value, is_after in values.cuts]
         return build_range_condition(column.name, values.starts_inside, filter(math.isfinite, edges), False)
@@ -61,7 +61,7 @@ def _build_column_condition(column: TableColumn, values: ValueSet) -> Predicate:
     )
 
 
-def _invert_zone_conversion(call: Call, values: ValueSet) -> ValueSet:
+def _invert_zone_conversion(call: Call, values: Preimage) -> Preimage:
     """A wall clock runs backward when daylight saving ends, so one cut can have three preimages."""
     edges = []
     for target in map(_get_first_integer, values.cuts):
@@ -74,20 +74,20 @@ def _invert_zone_conversion(call: Call, values: ValueSet) -> ValueSet:
             if start < target - offset < end:
                 edges.append(target - offset)
                 is_past = True
-    return ValueSet(values.starts_inside, [Cut(edge) for edge in sorted(edges)])
+    return Preimage(values.starts_inside, [Boundary(edge) for edge in sorted(edges)])
 
 
-def _invert_bucket(key: TimeBucketKey, values: ValueSet) -> ValueSet:
+def _invert_bucket(key: TimeBucketKey, values: Preimage) -> Preimage:
     """The labels cross a cut within one bucket of it, and several times if the wall clock goes back across an edge."""
     max_width_us = key.width_us or (MAX_DAY_COUNTS[key.unit] + 2) * DAY_US
-    cuts: list[Cut] = []
+    cuts: list[Boundary] = []
     for cut in values.cuts:
         target = min(max(_get_first_integer(cut), MIN_TIMESTAMP_US - DAY_US), MAX_TIMESTAMP_US + DAY_US)
         edges, labels = compute_time_edges(
             key, np.array([target - max_width_us]), np.array([target + max_width_us + 1])
         )
-        cuts += map(Cut, edges[:-1][np.diff(labels >= target, prepend=False)].tolist())
-    return ValueSet(values.starts_inside, sorted(cuts))
+        cuts += map(Boundary, edges[:-1][np.diff(labels >= target, prepend=False)].tolist())
+    return Preimage(values.starts_inside, sorted(cuts))
 
 
 def _get_monotonic_operand(call: Call) -> tuple[Expression, bool] | None:
@@ -111,7 +111,7 @@ def find_monotonic_column(expression: Expression) -> tuple[TableColumn, bool] | 
     return (expression, is_decreasing) if type(expression) is TableColumn else None
 
 
-def _search_cut(function: Callable[[Any], Any], is_decreasing: bool, sql_type: SqlType, cut: Cut) -> Cut:
+def _search_cut(function: Callable[[Any], Any], is_decreasing: bool, sql_type: SqlType, cut: Boundary) -> Boundary:
     """Find by bisection where a monotonic function passes `cut`, so that the filter rounds as the expression does."""
     low, high = (MIN_TIMESTAMP_US, MAX_TIMESTAMP_US) if sql_type in TIME_TYPES else (_INT64_MIN, _INT64_MAX)
     if sql_type in FLOAT_TYPES:
@@ -129,10 +129,10 @@ def _search_cut(function: Callable[[Any], Any], is_decreasing: bool, sql_type: S
         except DraftmarkError:  # The function overflows, so `middle` is beyond every cut on its side of zero.
             is_past = middle > 0
         low, high = (low, middle) if is_past else (middle + 1, high)
-    return Cut(decode_ordinal(low))
+    return Boundary(decode_ordinal(low))
 
 
-def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, ValueSet] | None:
+def _invert_monotonic_calls(call: Call, values: Preimage) -> tuple[Expression, Preimage] | None:
     """Invert the operators down to the next subexpression whose values can be enumerated in order."""
     calls: list[Call] = []
     operand: Expression = call
@@ -150,7 +150,7 @@ def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, V
         return value
 
     cuts = sorted(_search_cut(apply_calls, is_decreasing, operand.type, cut) for cut in values.cuts)
-    return operand, ValueSet(values.starts_inside != (is_decreasing and len(cuts) % 2 == 1), cuts)
+    return operand, Preimage(values.starts_inside != (is_decreasing and len(cuts) % 2 == 1), cuts)
 
 
 def is_exact_cast(call: Call) -> bool:
@@ -160,15 +160,15 @@ def is_exact_cast(call: Call) -> bool:
     return call.name == "cast" and (source_type, call.type) == (SqlType.REAL, SqlType.DOUBLE)
 
 
-def compute_preimage(expression: Expression, values: ValueSet) -> Predicate | None:
+def compute_preimage(expression: Expression, values: Preimage) -> Predicate | None:
     """Return the predicate on the rows for which `expression` is in `values`, or None if it cannot be inverted."""
     while type(expression) is Call:
         operand = expression.arguments[0]
         if is_exact_cast(expression):
             expression = operand
         elif expression.name == "unscale":
-            cuts = [Cut(Fraction(value) * 10**expression.parameter, is_after) for value, is_after in values.cuts]
-            values, expression = ValueSet(values.starts_inside, cuts), operand
+            cuts = [Boundary(Fraction(value) * 10**expression.parameter, is_after) for value, is_after in values.cuts]
+            values, expression = Preimage(values.starts_inside, cuts), operand
         elif expression.name == "convert_zone":
             values, expression = _invert_zone_conversion(expression, values), operand
         elif expression.name == "bucket":

@@ -5,8 +5,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Literal, NamedTuple
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError
-from draftmark.schema import TableSchema
 from draftmark.sql.binding.binder import Binder, ScopeColumn
 from draftmark.sql.binding.operators import build_and, build_case, build_is_true, unify_operands
 from draftmark.sql.expressions import (

@@ -9,10 +9,10 @@ from typing import Any, Literal
 
 import msgspec
 
-from draftmark.access import Grants
+from draftmark.catalog.access import Grants
+from draftmark.catalog.schema import TableSchema
 from draftmark.protocols.postgres.errors import SqlState
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, Oid, ResultColumn, get_column_oid
-from draftmark.schema import TableSchema
 from draftmark.sql.views import ViewDefinition
 
 QUERY_TIMEOUT_S = 5

@@ -3,9 +3,9 @@
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column
-from draftmark.storage_types import ARROW_TYPES
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column
+from draftmark.catalog.storage_types import ARROW_TYPES
 
 _UNSCALED_TYPE = pa.decimal128(19)  # Holds every int64.
 

@@ -6,9 +6,9 @@ import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
+from draftmark.catalog.column_types import TYPE_DESCRIPTIONS, ColumnType
+from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.storage_types import ARROW_TYPES, StorageType
 
 MAX_NAME_BYTES = 63
 RESTORING_NAME_PREFIX = "restoring_"

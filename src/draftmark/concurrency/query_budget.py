@@ -14,8 +14,8 @@ from collections.abc import Callable
 from contextlib import ContextDecorator
 from contextvars import ContextVar
 
+from draftmark.concurrency.request_priority import ThreadPacer
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.request_priority import ThreadPacer
 
 MAX_QUERY_BYTES = 768 << 20  # Also the limit on all queries of one user in a process.
 MAX_PROCESS_BYTES = 1 << 30

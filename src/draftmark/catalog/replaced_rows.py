@@ -9,8 +9,8 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from draftmark.column_types import ColumnType
-from draftmark.schema import Column, TableSchema
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 
 SEQUENCE_COLUMN = "$sequence"  # The row's index among the table's rows in its shard's log.
 TICK_COLUMN = "$tick"  # At which the row was stored.

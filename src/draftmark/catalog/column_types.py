@@ -8,7 +8,7 @@ from enum import StrEnum
 
 import pyarrow as pa
 
-from draftmark.storage_types import StorageType
+from draftmark.catalog.storage_types import StorageType
 
 MAX_NUMERIC_PRECISION = 18
 

@@ -19,7 +19,7 @@ from typing import Any
 import numba
 from numba.core import caching
 
-_PACKAGE_DIRECTORY = Path(__file__).parent
+_PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(rb"^(?:from|import) draftmark\.([\w.]+)", re.MULTILINE)
 
 

@@ -6,7 +6,7 @@ import ssl
 from urllib.parse import urlsplit
 from weakref import WeakKeyDictionary
 
-from draftmark.config import TlsConfig
+from draftmark.process.config import TlsConfig
 
 logger = logging.getLogger(__name__)
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.process.kernel_cache import create_kernel_decorator
 
 
 @create_kernel_decorator()

@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
+from draftmark.concurrency.query_budget import get_deadline, get_user_name
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.query_budget import get_deadline, get_user_name
 
 ResultT = TypeVar("ResultT")
 _Share = tuple[str, bool]  # A user name, and whether the work is cheap.

@@ -1,0 +1,1 @@
+"""Operations on Arrow tables and NumPy arrays that several layers share."""

@@ -1,0 +1,1 @@
+"""Table definitions, column types, privileges and ticks, which every layer shares."""

@@ -1,0 +1,1 @@
+"""Tasks, deadlines, priorities and fair queues."""
