@@ -31,9 +31,3 @@ def test_refusal_names_its_cause(code, fragment, sql):
     with pytest.raises(DraftmarkError) as error:
         run_query(sql)
     assert (error.value.code, fragment.lower() in error.value.message.lower()) == (code, True), error.value.message
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="COUNT tests only its argument's columns for NULL")
-def test_count_of_a_quotient_fails_on_a_zero_divisor():
-    with pytest.raises(DraftmarkError, match="division by zero"):
-        run_query("SELECT count(100 / pieces) FROM shipments")

@@ -20,6 +20,8 @@ from draftmark.sql.aggregation import (
 )
 from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.binding.operators import (
+    build_and,
+    build_comparison,
     build_is_null,
     build_is_true,
     build_not,
@@ -34,8 +36,10 @@ from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.time_buckets import compute_time_edges, get_grid
 from draftmark.sql.evaluation.vectors import require_exact
 from draftmark.sql.expressions import (
+    FALSE,
     INTEGER_TYPES,
     TIME_TYPES,
+    TRUE,
     Call,
     Constant,
     Expression,
@@ -86,6 +90,12 @@ _CASE_OPERATORS = {
     **{("lower", operator): "ilike" for operator in ("in", "like", "ilike")},
     **{("upper", operator): "upper_like" for operator in ("in", "like")},
 }
+
+# For each partial operator, the index of an argument and its comparison with 0 under which the result may be undefined.
+_UNDEFINED_ARGUMENTS = {
+    "/": (1, "="), "%": (1, "="), "ln": (0, "<="), "log": (0, "<="), "sqrt": (0, "<"), "power": (0, "<="),
+    "substring": (2, "<"), "split_part": (2, "="),
+}  # fmt: skip
 
 
 @dataclass
@@ -154,6 +164,16 @@ def _negate_comparison(call: Call) -> Expression:
     return create_call(_NEGATED[call.name], call.arguments, call.type) if call.name in _NEGATED else build_not(call)
 
 
+def _build_domain_violation(call: Call) -> Expression:
+    """Return a condition that is true wherever an argument of `call` is outside the operator's domain."""
+    if call.name not in _UNDEFINED_ARGUMENTS:
+        return FALSE
+    index, comparison = _UNDEFINED_ARGUMENTS[call.name]
+    if index >= len(call.arguments):
+        return FALSE
+    return build_comparison(comparison, call.arguments[index], Constant(0, SqlType.INTEGER))
+
+
 class FilterCompiler:
     def __init__(self, prerequisites: Prerequisites, has_subqueries: bool) -> None:
         self._has_subqueries = has_subqueries
@@ -203,7 +223,8 @@ class FilterCompiler:
         ]
         return combine_predicates(alternatives, is_conjunction=False)
 
-    def _compile_is_null(self, operand: Expression) -> Predicate:
+    def _compile_is_null(self, operand: Expression, guard: Expression = TRUE) -> Predicate:
+        """`operand` is evaluated only where `guard` is true. If it may be undefined there, each row computes it."""
         if type(operand) is Constant:
             return ALL_ROWS if operand.value is None else NO_ROWS
         if type(operand) is TableColumn:
@@ -217,8 +238,12 @@ class FilterCompiler:
             return self.compile_condition(build_is_null(operand))
         if operand.name == "case":
             branches = split_branches(operand)
-            return self._combine_branches(branches, [self._compile_is_null(value) for _, value in branches])
-        return combine_predicates(map(self._compile_is_null, operand.arguments), is_conjunction=False)
+            predicates = [self._compile_is_null(value, build_and(guard, condition)) for condition, value in branches]
+            return self._combine_branches(branches, predicates)
+        if self.compile_condition(build_and(guard, _build_domain_violation(operand))) != NO_ROWS:
+            return ExpressionCondition(encode_expression(remove_decimals(build_is_null(operand))))
+        predicates = [self._compile_is_null(argument, guard) for argument in operand.arguments]
+        return combine_predicates(predicates, is_conjunction=False)
 
     def _compile_joined_condition(self, condition: Expression, lookup: Call) -> Predicate:
         """Turn a condition on the columns of a joined row into a list of the keys for which it is true."""
