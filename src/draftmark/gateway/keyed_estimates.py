@@ -96,8 +96,8 @@ class _Count(NamedTuple):
     replaced: np.ndarray  # Like `values`.
 
     def find_positive_groups(self) -> np.ndarray:
-        """SQL reads this as a proof. Without a hard limit, 0 must be twice as far from the estimate as the bound."""
-        return (self.limits[0] > 0) | (2 * self.values[1] > self.values[0])
+        """SQL reads this as a proof: more stored rows certainly match than replaced rows can."""
+        return self.limits[0] > 0
 
 
 def _subtract_counts(stored: _Side, replaced: _Side, measure: Measure) -> _Count:
@@ -176,8 +176,8 @@ def _subtract_extremes(stored: _Side, replaced: _Side, measure: Measure) -> Inte
 def _subtract_measure(stored: _Side, replaced: _Side, measure: Measure, count: _Count) -> Interval:
     if measure.function == "count":
         estimates, lows, highs = count.values
-        is_positive = count.limits[0] > 0 if measure.tests_existence else count.find_positive_groups()
-        return Interval(*map(pa.array, (estimates, lows * is_positive, highs)))
+        lows = lows * count.find_positive_groups() if measure.tests_existence else lows
+        return Interval(*map(pa.array, (estimates, lows, highs)))
     if measure.function in _OPPOSITE_FUNCTIONS:
         arrays = list(_list_arrays(_subtract_extremes(stored, replaced, measure)))
     else:
