@@ -2,6 +2,7 @@
 
 Each file records one design decision, with the options' figures, the failures and the wrong guesses. A figure holds for the commit that
 it was measured on. [Design decisions](../docs/design.md) summarizes the main ones, and [bugs/](bugs) has one report for each bug.
+A section "Details of version 0.5.0" has the mechanisms and rare cases that the manual omits.
 
 ## Models and intervals
 

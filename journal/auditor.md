@@ -17,3 +17,9 @@ is widened twice, to 2.25, then covers; a second class stays at 1, and another g
 
 Not built: auditing fleet-wide cells on sampled segments. A model of a window spans all shards, so there is no model
 answer for one segment to compare with. Such cells are checked by whole scans, two shards at a time, up to 60 CPU seconds.
+
+## Details of version 0.5.0
+
+### The auditor
+
+An answer is skipped as `no_budget`, or as `too_costly` if its check would take over 60 CPU seconds per shard. Measured coverage is per gateway, and restarts with it.

@@ -68,3 +68,56 @@ DuckDB gave both backups the same count and sum of row hashes.
 
 That run logged an `IndexError` in `balance_map`: a writer whose topology lacked the newest shard inherited a spread over it. Gateways
 had the same fault whenever a cluster grew. A new map now includes the shards of the newest one.
+
+## Details of version 0.5.0
+
+### Views
+
+- Backups include views. A restore creates those whose tables it has restored, unless their name is in use.
+
+### What a backup holds
+
+To make these agree with the rows, batches with
+  such keys wait for two ticks at the start of a backup. Other inserts do not wait.
+
+### Repeated backups
+
+A destination holds one backup. Another run has the nodes read and verify its files, writes those that are missing or damaged,
+commits the new watermark, and then deletes its own obsolete files. Until it commits, the previous backup can still be restored.
+Runs may overlap: one that is overtaken takes a new watermark. To be able to undo a
+`DELETE` or `DROP TABLE` that a later backup has copied, rotate over several destinations.
+
+A run writes the new rows, and each file that lost rows or no longer expires as a whole. After `DROP COLUMN` or `RENAME COLUMN`, or over a
+backup of format 1, it writes the whole table.
+
+A run refuses a damaged index. Delete that file, and the next run writes a new one.
+
+A backup is refused if the cluster has none of the tables of the destination's backup, finished or not, so an empty cluster
+cannot overwrite it. Restored tables count as new ones, and need a new destination. It is also refused if an unfinished restore in
+this cluster could not resume from it.
+
+### Restoring
+
+A restore waits for training, as [loading in place](../docs/loading.md#loading-in-place) does.
+
+| Another run finds | It does |
+|---|---|
+| An unfinished table, and the same backup or one that has only added rows | Resumes |
+| An unfinished table, and a backup with other changes | Starts again, and names the table for you to drop |
+| A finished table from this backup | Skips it with a notice. After `DELETE`, `TRUNCATE` or a change of its columns, its name counts as taken, unless another table of the backup is still unfinished. |
+
+No row of an unfinished table expires.
+A jump of the source's clock adds no age. If it has put the backup's watermark in the future, ages count as if the backup were new.
+If the target's [watermark was ahead](../docs/watermarks.md#limits) when rows were stored or since, their retention counts from the restore.
+
+### Format
+
+`restore` verifies each file's XXH3-128 checksum. It also reads format 2, of version 0.4.0, and format 1, of 0.3.0. The index of format 1 has no checksum,
+so `restore` prints its names, retentions, truncation times and stream positions, and needs `--accept-unverified-index` if it has any of the last three.
+
+### Limits
+
+- A retention that is first set after a restore counts from the restore. In format 1, all rows of a file have the age of its newest one.
+- A restored table refuses a retry that might store rows twice. That applies to a batch without a permanent key that finished just after the
+  backup's watermark, and to an unfinished batch of version 0.3.0 or on a shard that `recover-shard` has recovered. `backup` reports their number.
+  If the source of a recovery had a damaged file of batch records, it can apply to any batch from before that source's last checkpoint.

@@ -382,7 +382,7 @@ Most rows were in a settled window, whereas the targets are for a table without 
 |---|---|---|
 | `ingest` and `replication`, of the raw bytes ingested | 72% | 80% |
 | `training`, with `OPTIMIZE TABLE` | 22% | |
-| ... without it, for a row that passes every level ([estimated](../docs/training.md#500-hosts)) | About 15% | 10%: missed |
+| ... without it, for a row that passes every level ([estimated](../docs/training.md#many-hosts)) | About 15% | 10%: missed |
 | `training` to settle the table, of its raw bytes | 3.2% | |
 | `models`, per gateway host | 1.3% | 5% |
 | Settled `model_bytes` of `raw_bytes` | 0.12% | 2% |
@@ -420,3 +420,154 @@ one server paused for 12 s of it. The table grows from step to step, and so does
 windows. About 80% of that is estimation ([breakdown](gateway-serving-cost.md)). At 800/s, p99 was 171 ms before the pause
 and 152 ms during it. No promise was broken in 303,263 answers. A gateway host received 2.6% of the raw bytes as models. Rows were visible
 within 9 s up to 3,200/s, and within 17 s above it.
+
+## Cluster runs with the models of 0.4.0 and earlier
+
+### Local loading
+
+[`benchmarks.growth`](benchmark-harness.md#loading-streaming-and-growth), one run each of commit 4b407fb, seed 23. Each server has two
+virtual EPYC cores and loads 40M `freight` rows. Meanwhile 8 gateway cores answer 100 standard queries/s on that table, and serve the
+fault test's load on other tables. Connections use TLS, through tunnels that use the machines' own cores, whose speed differs by up
+to a factor of two.
+
+| | 10 servers | 40 servers | Target |
+|---|---|---|---|
+| Rows/s until models answer for the last row | 2.30M, over 174 s | 12.4M, over 129 s: 5.4 times | 3 times |
+| The same per core | 115,000 | 155,000 | 100,000; goal 250,000 |
+| Per core until the last first-level window is built | **85,000**, over 235 s | 100,000, over 199 s | |
+| Network bytes until the load ends, of raw | 51% | 43% | 60% |
+| Failed queries during the load | 0 of 17,637 | 0 of 13,245 | 0 |
+| Their p99; in the worst 20 s | 178; 223 ms | 116; 204 ms | 300 ms |
+| Peak memory of a node during its load | 2.1 GB | 2.2 GB | 3 GB |
+
+Both histories passed the checker, and the exact totals equalled those of the files. One of the 10 servers took 170 s and the
+others at most 138 s; without it, the ratio is about 4.4.
+
+**Training is slower than the load.** When the loads ended, 46% and 71% of the rows were still in deltas, whose intervals are wider,
+and no second level was built during the runs. A much longer load [waits for training](../docs/loading.md#loading-in-place), and may
+stay below 100,000 rows/s per core; that is not measured.
+
+### Doubling under load
+
+One run of commit 050c4c1 with seed 21, on such servers in three zones: three nodes become six under the fault test's load at
+125,000 rows/s, two consumers and schema changes. Then a gateway and a node are each killed and paused, and a zone's nodes are killed. The checker passed.
+
+| Check | Result |
+|---|---|
+| Largest deviation from the mean bytes, from 260 MB per node | 19% after 52 s, and 4% after 62 s |
+| Estimates while doubling; without the zone | All 2,438 complete; all 1,422 complete |
+| Exact queries | None was wrong. Apart from those sent to a stopped gateway, one or more failed only after the zone was lost. |
+| Records from librdkafka's mock cluster, through 5 kills and 5 pauses of consumers | 6,003,000, each stored once |
+| JSON records of six fields per consumer CPU second | 154,000, 204,000, 185,000 |
+| Exact answers after 33 schema changes, deletions and optimizations | All right |
+| A restricted user's forbidden requests, over HTTP and PostgreSQL | All 31 refused; the query log had its queries |
+
+### Ingest by format and batch size
+
+Thousand rows/s through one gateway into four nodes with three replicas, and the gateway's CPU per row in µs. These are
+single 4 s runs of `python -m benchmarks.batch_sizes` on a 32-core AMD EPYC virtual machine at a load average of 30.
+
+| Rows a batch | Connections | Arrow | Parquet | CSV | NDJSON |
+|---|---|---|---|---|---|
+| 100 | 256 | 41 (22) | 18 (53) | 19 (49) | 24 (38) |
+| 1,000 | 256 | 359 (3.0) | 148 (6.8) | 151 (6.2) | 139 (7.2) |
+| 10,000 | 100 | 1,396 (0.80) | 849 (1.2) | 462 (2.9) | 500 (4.7) |
+| 100,000 | 10 | 2,582 (0.56) | 2,703 (0.60) | 1,630 (1.4) | 693 (3.3) |
+| 1,000,000 | 4 | 3,897 (0.39) | 3,932 (0.42) | 2,152 (1.1) | 601 (3.5) |
+
+From 10,000 rows a batch, the nodes add 1.1 to 2.0 µs a row in all, before background training.
+
+### Replication and failover
+
+Three nodes on one 32-core virtual machine with one disk, while other jobs kept its load average between 15 and 75.
+
+The longest time for which any shard acknowledged nothing, with etcd, at 10 MB/s
+(`python benchmarks/replication/measure.py failover --repeats 4 --rate-mb-s 10 --entry-bytes 32768`):
+
+| Event | Runs | Minimum | Median | Maximum |
+|---|---|---|---|---|
+| SIGKILL | 4 | 2.10 s | 2.49 s | 2.61 s |
+| SIGSTOP | 4 | 1.97 s | 2.30 s | 2.49 s |
+| SIGTERM | 4 | 0.05 s | 0.05 s | 0.07 s |
+| Return to the preferred replica | 12 | 0.06 s | 0.16 s | 0.25 s |
+
+The log alone, without storing rows, in 10 s samples (`python benchmarks/replication/measure.py throughput
+--coordinator embedded --rate-mb-s 130 --entry-bytes 1048576`, and the same with 330 and 4194304):
+
+| Offered, before replication | Achieved | Cores, all nodes | p99 latency |
+|---|---|---|---|
+| 130 MB/s in 1 MiB entries (3 samples) | 127 to 130 MB/s | 1.2 | 33 to 160 ms |
+| 330 MB/s in 4 MiB entries (10 samples) | 72 to 328 MB/s, median 260 | 1.4 to 2.8 | 0.15 to 3.3 s |
+
+None of these samples had an election. At 330 MB/s the three replicas write 1 GB/s, close to the disk's 1.3 GB/s. An
+idle node of 12 uses 0.65% of a core, 11 MiB of private memory and about 12 sockets (`measure.py idle --nodes 12
+--coordinator embedded`). For replication, a node connects only to the nodes with which it shares a shard.
+
+### Visibility and table isolation
+
+`python -m benchmarks.refresh --duration-s 30 --fault FAULT` ingests freight rows at 500,000 rows/s into 4 nodes with 3
+etcd members, and sends about 30 `COUNT(*)` queries a second. The cluster used 4 to 5 cores of one 32-core host, which
+other work kept at a load average of 20 to 45. Each row is one run; a pause lasts 12 s. Every answer was `complete`.
+
+| Fault | Acknowledged to visible: p50 | p99 | max | Query p99 |
+|---|---|---|---|---|
+| None (45 s) | 1.7 s | 3.3 s | 3.6 s | 20 ms |
+| Controller's node killed (the slower of two runs) | 1.6 s | 4.5 s | 4.7 s | 20 ms |
+| Controller's node paused | 1.5 s | 3.0 s | 4.3 s | 18 ms |
+| Another gateway paused | 1.6 s | 2.9 s | 3.0 s | 20 ms |
+| One etcd member paused | 1.5 s | 3.2 s | 3.3 s | 24 ms |
+
+With `--rows-per-s 2000000 --duration-s 18 --nodes 8 --producers 4`, the same loaded host ingested 1.4M and 1.5M rows/s in
+two runs, with rows visible after 10.1 s and 7.8 s at p99.
+
+On an otherwise idle 7-node cluster, a 100-row insert is visible after 0.08 s (median) if a query waits for
+it, and after 0.23 s if none does.
+
+`python -m benchmarks.table_isolation WORKLOAD` inserts single rows into a small table while other tables strain the
+cluster. Each row is one run on the same host, at a load average of 15 to 30. Every answer was `complete`.
+
+| Workload | Nodes, cores | Small table visible: p50 | max | The other tables |
+|---|---|---|---|---|
+| `many-keys`: 16M rows, four group columns of 2M values | 3, 5 | 0.03 s | 5.0 s | Coarsened to one group column, and optimized after 56 s |
+| `shipments`: 20M rows, a fourth group column of 200,000 values | 3, 5 | 0.05 s | 2.0 s | Coarsened to three at 15M rows; the rebuild took 58 s |
+| `many-tables`: 600 tables share 200 inserts a second | 3, not limited | 3.6 s | 14.7 s | |
+| The same with `--nodes 6` | 6, 8 | 0.9 s | 4.0 s | |
+| `repeated-optimize`: 42 statements, 1.5 s apart, under ingest | 3, 5 | 0.04 s | 0.2 s | All returned, in at most 9.3 s |
+
+### Table changes
+
+`python -m benchmarks.table_changes [--kill]` changes a table of 5M rows and four columns, under up to 50,000 new rows/s,
+on 3 nodes of one shared 32-core host. Each figure is the time until the statement has returned and the state is `ok`.
+In these runs, with 5 kills in all, each of the 3,558 `COUNT(*)` answers was `complete` and right, and none was refused.
+
+| Statement | No fault | With node kills (two runs) |
+|---|---|---|
+| `SET (group_columns)`, from one column to two | 3.3 s | 3.2 s, 3.2 s |
+| `DELETE` of 2.5% of the rows | 4.4 s | 8.6 s, 4.1 s |
+| `DELETE` of 10% | 4.5 s | 12.5 s, 9.5 s |
+| `ADD`, `RENAME` or `DROP COLUMN` | 1.0 s | 1.0 s, 1.0 s |
+
+### Loading files
+
+Million rows decoded and validated per CPU second, for ten columns (four of them text), as the median of seven runs on
+a busy 32-core machine: `python -m benchmarks.decoding`.
+
+| Rows per batch | Arrow | Arrow without dictionaries | Parquet | CSV | NDJSON |
+|---|---|---|---|---|---|
+| 100 | 0.17 | 0.27 | 0.04 | 0.03 | 0.06 |
+| 65,536 | 11 | 6.7 | 4.0 | 1.3 | 0.32 |
+| 1,000,000 | 20 | 11 | 7.8 | 1.3 | 0.42 |
+
+A CSV file with decimal commas, whose timestamps are all distinct and have them too, decodes at 0.09 million.
+
+### Client interfaces
+
+Milliseconds per uncached `model` query over 2M rows, as the median and range of five alternating rounds on a busy
+32-core machine: `python -m benchmarks.interfaces ./cluster`. Latency includes decoding in the client.
+
+| Interface | Gateway CPU, 1 group | Latency | Gateway CPU, 10,000 groups | Latency |
+|---|---|---|---|---|
+| HTTP, JSON | 4.3 (3.8 to 4.3) | 6.5 | 22.7 (21.3 to 25.3) | 60 |
+| Python client (Arrow) | 4.6 (4.3 to 4.8) | 6.9 | 16.0 (15.3 to 19.3) | 19 |
+| PostgreSQL, text | 3.8 (3.7 to 4.1) | 5.2 | 29.3 (27.7 to 30.0) | 55 |
+| PostgreSQL, binary | 3.9 (3.3 to 4.1) | 5.3 | 22.3 (17.7 to 23.7) | 33 |

@@ -117,3 +117,19 @@ GIL between a node's two scans and the gateway's merge were not separated.
   took 7.5 ms. Ticks without new rows are now 25 ms apart on demand.
 - **"zstd on text is free on a node."** Decompression was 7% of the event loop's samples with a new context for each column.
   The context is now reused, and the smallest compressed column went from 1 to 2 KiB. That gain was not measured by itself.
+
+## Details of version 0.5.0
+
+### Disk formats
+
+| File | Contents | Defined in |
+|---|---|---|
+| Log entry | Commands, with rows as bit-packed columns and text dictionaries | `storage/commands.py` |
+| `MANIFEST` | The applied index, the closed tick, unfinished batches, tombstones and the list of files. Unlisted files are deleted at startup. | `storage/` |
+| `*.segment` | Rows of one table, sorted by the placement column, in row groups of 4,096 | `storage/segment_format.py` |
+| `*.parquet` | A segment of version 0.2.0 or earlier. It is read about three times slower, until a merge or a deletion replaces it. | |
+| `*.batches` | Records of finished batches, 56 bytes each | `storage/` |
+
+A `freight` row takes about 15 bytes on each replica. A node compacts segments into files of up to 512 MiB, one at a time, with about
+0.5 GB of memory. Retention and `DROP TABLE` hide rows at once, and the next checkpoint deletes their segments.
+[Damaged files](../docs/durability.md#damaged-files) are detected and replaced.

@@ -101,3 +101,11 @@ These are replays of recorded cells, within 2% of 10,000+ rows, at budgets of 1.
   more contenders, was repeated with a smaller miss rate, and was then refused. A repeated query now reports its selection error instead.
 - Estimates depended on the quantile through intervals that hard limits had clipped. `HAVING` then listed different groups in a subquery.
 - Not built: a higher sampling rate for a cell's slices without bins, runs of half an octave, and rounds that keep their sums.
+
+## Details of version 0.5.0
+
+### The budget of sampled rows
+
+A query has a budget of sampled rows (`allocation.py`). A first round reads a small part of it. Cells that miss
+`max_error` are read again at a higher rate, at most twice. A tight budget goes to the larger cells and to those that can still meet
+`max_error`, and the smallest cells keep their hard limits. So a group's interval can differ between queries that list different groups.

@@ -41,7 +41,7 @@ of followers would have spared, so it now waits until the whole cluster has no o
 
 ## Zones and balancing: details at version 0.5.0
 
-These supplement [the manual](../docs/balancing.md).
+These supplement [the manual](../docs/operations.md#zones-and-balancing).
 
 | Limit | Value |
 |---|---|
@@ -55,3 +55,21 @@ cluster doubles. Over 8 nodes on a single host keep one shard each.
 
 Rows stored before the second shards, such as those of version 0.2.0, stay in three replicas per node. Doubling leaves them
 33% below or above the mean, and later rows even that out. Disks of different sizes get equal bytes.
+
+## Details of version 0.5.0
+
+### Zones and balancing
+
+2. **Hosts.** Replicas that must share a zone go to different hosts.
+3. **Counts.** Nodes hold similar numbers of replicas and primaries, which spreads new rows evenly.
+4. **Bytes.** Two nodes whose bytes differ by 20% of the mean swap a large replica for a small one, if that evens out at
+   least 5% of the mean and `min_rebalance_bytes`. Each needs twice the incoming replica's size free.
+
+New nodes therefore take over old rows. A replica is copied before its predecessor is removed, so answers stay complete.
+No replica moves to a node that lacks the [disk space](../docs/disk-space.md) for it.
+[Monitoring](../docs/monitoring.md#status) shows each node's bytes.
+
+A node sends copies at up to 128 MiB/s. Swaps use a quarter of `max_concurrent_replica_moves`, and none starts while a shard has no primary.
+
+A cluster has one shard per node, and two once it stores `min_rebalance_bytes` per node before replication. Over 8 nodes on a single host keep one
+shard each. A shard is never split, so nodes can differ by one replica, which later rows even out. Disks of different sizes get equal bytes.

@@ -105,3 +105,37 @@ tick. The controller continues from the newest view, but gateways only see the n
 Each process is bound to one *incarnation* of the coordinator's data. It neither reads from nor writes to an empty or rebuilt
 coordinator. A server restarts when it meets one, and a command fails. Rows are deleted only for a `DROP TABLE` that has left a tombstone, never because a
 table's record is absent.
+
+## Details of version 0.5.0
+
+### Steps
+
+A copy that version 0.3.0 wrote has no checksum. The command then lists the tables, retentions, users, settings and stream positions in it,
+and needs `--accept-unverified-copy`.
+
+### Missing nodes
+
+If the watermarks were ahead of the clocks, `now` is refused, and the message says what to pass. The increase ages rows only as an outage does.
+
+Draining nodes do not count, and a node with a damaged copy counts as missing. A missing voter of a moving shard is
+refused too.
+
+After a rebuild that needed `--accept-data-loss`, `DELETE`, `TRUNCATE` and `ADD COLUMN` are refused, retryably, until every shard
+has returned, and so are answers from models. The lost deletions that reached a shard then apply again, and lost columns count as dropped. Exact queries on the
+existing tables read every shard from then on. The retry of an unfinished batch whose routing map is lost is refused.
+
+A lost retention stays lost, so set it again. If it had deleted rows, the table's `retained_since` advances to the latest
+watermark through which any shard had deleted them, once every shard has returned.
+
+As after any restart of all its replicas, a shard waits for every voter. So start each missing node, on an empty directory if its
+data is lost. A missing node that was the source of a `recover-shard` unknown to the others repeats that override when it starts.
+If new voters have joined it since, they all exit and change nothing. Move the outdated nodes' directories away, and rebuild again.
+
+### What the nodes keep
+
+A few nodes hold every key of the coordinator, including password verifiers, in `coordinator-copy.sqlite`, and the view in `view-record.json`.
+Every node has `shard-records.json` and `node-records.json`. A change is stored in as many copies as the table above gives before it is acknowledged.
+
+So DDL, and the first insert after it, are refused, retryably, without that many copies. `cluster settings`, `drain-node` and `remove-node` wait for
+them for at most 2 s. If a rebuild lacks nodes in the domains of a shard's write quorum, no view is published until that shard returns or is recovered.
+Rows are deleted only for a recorded `DROP TABLE`, never because a table's record is absent.

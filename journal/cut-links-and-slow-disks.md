@@ -81,3 +81,13 @@ A follower whose timers are late waits eight times that delay longer, up to 20 s
 | Rows applied and not yet in a checkpoint | 128 MiB; applying then waits |
 
 [Monitoring](../docs/monitoring.md#problems) names the affected nodes.
+
+## Details of version 0.5.0
+
+### Cut links and slow disks
+
+A process that gets no byte from a node for about 2 s sends all its traffic to that node on a **detour** through another one, until the
+direct link answers again. Pending calls fail retryably, and no role moves. If etcd's leader is cut from a member, the controller moves it within about 20 s.
+
+A disk is **slow** once log syncs of over 100 ms each have taken 3 s in a row. A process is slow if its timers are late while it gets
+under a quarter of a core. A slow node hands over the controller's role and its primaries, and [monitoring](../docs/monitoring.md#problems) names it.

@@ -118,3 +118,27 @@ model of the estimate is still needed there. See [the comparison](synopsis-compa
   removed the controls, and cost 4 to 6 certified points without breaking any test.
 - That an equal cap for all cells of 5,000 rows or more was near the best allocation. It was 8 and 21 points within 2% from it.
 - That numba would vectorize the accumulation. See [speed](synopsis-query-speed.md).
+
+## Details of version 0.5.0
+
+### Top groups
+
+With `ORDER BY` a `COUNT` or `SUM` descending and a `LIMIT`, a group is dropped once its upper bound is below the leaders'
+lower bounds (`top_groups.py`). That bound is a hard limit, or comes from one scan of the sample at a miss rate that is divided
+by the `LIMIT`. If too many groups remain, only the likeliest are estimated, and `max_error_met` allows for the others.
+
+`GROUP BY customer_id ORDER BY SUM(revenue) DESC LIMIT 20` works although the models do not list all values of that integer
+column. The values with the largest sampled totals become a filter. The models refuse the query if the upper bound of any
+other value reaches a leader's total. Unless the answer meets `max_error`, `auto` scans the whole query if that fits the
+timeout and the [scan budget](../docs/refinement.md#queries-that-models-refuse).
+
+### Approximations
+
+| Step | Evidence |
+|---|---|
+| The normal quantile | The rule's exact coverage is at least 97.8% at 0.95, over 6,936 skewed populations (`test_interval_rule.py`). |
+| A cell stops reading once it meets `max_error`, which depends on its sample | `test_redraws.py` checks single queries over 100 samples, with and without that. |
+| The prior prediction of an expression or `OR` comes from 2,000 rows of the same sample | At most 0.5% of 400 draws missed, with 4 to 100 sampled rows. |
+| A hard limit of a rounded sum includes 6 standard deviations of the rounding | Any data exceeds that with a probability under 2 × 10⁻⁸. No proof uses such a limit. |
+| A sketch's fixed hash acts as a random one. Equal sets of values get about the same error, in every group and after `OPTIMIZE TABLE`. | `test_distinct_counts.py` checks the rate at 0.95 and 0.99. |
+| A sum is exact if float64 can have changed it by under 10⁻¹⁰ | An exact scan has such an error too. |

@@ -37,3 +37,25 @@ Two runs, before and after the check of merges, with six nodes in three zones, 6
 **Limit.** A follower that has stopped at its reserve misses deletions too. Without a node to move to, it needs more space or an empty directory.
 
 **Tests.** `tests/views/test_full_disks.py`.
+
+## Details of version 0.5.0
+
+### Disk space
+
+A reserve is a percentage of the disk, or of 25 GiB on a larger one.
+
+| Reserve | On a large disk | What stops |
+|---|---|---|
+| 10%, or a tenth of the replicas' bytes if that is more | 2.5 GiB or more | The controller gives the node no replica, for a repair, a drain or rebalancing. Nodes on one file system share its space. |
+| 8% | 2 GiB | The node abandons the copy of a new replica, and the controller cancels that move. |
+| 5% | 1.25 GiB | The node keeps no checkpointed log entries for absent peers. They need a snapshot later. Segments are not merged. |
+| 4% | 1 GiB | The node hands its primaries over. A shard refuses rows, retryably, unless its primary and a write quorum are above this reserve. A voter copies no snapshot into it. |
+| 3% | 768 MiB | No model file over 256 KiB is stored. Other nodes take it, and a gateway keeps it in memory. If none can, a `DELETE ... WHERE` waits for its models. |
+| 2% | 512 MiB | The node's followers stop at the next rows over 4 KiB, and fall behind. |
+| 1% | 256 MiB | No manifest or small model file is stored, and no segment is rewritten to remove some of its rows. |
+
+Up to 24 nodes can share a disk.
+
+If a write still fails for lack of space, as when another program fills the disk or several nodes merge at once, the node
+closes its replicas and keeps serving its model files. It opens them again once 1% is free, and tries every minute until then.
+On a full disk, the embedded coordinator serves reads and refuses writes, retryably, until there is space.

@@ -79,3 +79,12 @@ that no sketch covers adds one to the upper bound, and each deleted value takes 
 | By a group column | Two identifiers, by group columns with at most 64 values, within 0.12% of the raw bytes. On over 32 hosts, only after `OPTIMIZE TABLE`. |
 | The newest rows | On up to 32 hosts they have sketches by time. On more hosts, and before the table's first plan, they have none until their window closes. |
 | Limit | 5,000 groups |
+
+## Details of version 0.5.0
+
+### Distinct counts
+
+- Sketches follow UTC hours, days, months or years, whichever fit their byte budget. For two identifiers, they also follow group columns with at most 64 values.
+- A bucket that the query cuts, and a row that no sketch covers, raise only the upper bound. Each deleted value lowers the lower bound by one.
+- A column that is not named like an identifier needs 1,000 values, and from 16M to 64M rows on it needs `OPTIMIZE TABLE`.
+- On over 32 hosts, the newest rows have no sketches, and those by group column need `OPTIMIZE TABLE`.

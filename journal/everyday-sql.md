@@ -119,3 +119,35 @@ still needs a scan.
 | `dbt run` fails | Names with a database, `pg_proc`, and the dependencies of views in `pg_depend` were missing. | Added. A statement that deletes checks the database. |
 | `dbt test` refuses the result | It expects exactly its three columns. | Defaults by `application_name`. |
 | `load --create` omits `carrier` | Already fixed: the report's data now gives `customer_id,lane,carrier,event_type`. | `test_integer_identifier_does_not_displace_the_second_text_column`. The placement column is still the one with the most values. |
+
+## Details of version 0.5.0
+
+### Text functions
+
+The models answer `GROUP BY to_char(ts, 'YYYY-MM')` as a time bucket. Any other text function of one column, such as `left(lane, 3)` or `to_char(ts, 'Dy')`, first lists the column's values or buckets, of which there may be 1,000,000. It is then grouped like a [joined column](../docs/sql.md#joins-and-subqueries). A text that repeats in more than 500 time buckets can need a scan, unless it shows only the hour of the day. A text of several columns merges the groups of those columns: it takes `COUNT`, `SUM`, `AVG`, `MIN` and `MAX`, and adds the bounds of the groups that it merges.
+
+### Filling gaps
+
+The joined aggregates keep their intervals. For a bucket that may be empty they may be NULL, so the bounds of `coalesce(n, 0)` include 0. If the query reads the subquery's key, as in `WHERE counts.hour IS NULL`, such a bucket needs a scan.
+
+### Plain rows
+
+A query without an aggregate reads rows in every mode. `LIMIT 0` and `WHERE 1 <> 1` read nothing.
+
+- **With `LIMIT` and `OFFSET` of up to 100,000 rows in all,** it is a preview. Without `ORDER BY` it stops at any n rows; with it, it scans all of them.
+- **Otherwise it is streamed:** any number of rows at one watermark, in bounded memory, over both protocols. Its subqueries are exact. `timeout_ms` bounds each step, not the whole, and `rows_scanned` counts only the rows read before the first were sent.
+- A stream continues on another replica if a node fails. `ORDER BY` sorts in temporary files, in the gateway's cache directory.
+- An error can follow the first rows, as when a `DELETE` or the retention removes rows that the stream still needs, or the client reads nothing for 10 minutes. HTTP then closes the connection before the end of the body.
+- `COPY` sends the columns that its query would, and takes `FORMAT text|csv|binary`, `HEADER`, `DELIMITER` and `NULL`. In psql: `\copy (SELECT ...) TO 'out.csv' CSV HEADER`. Over HTTP, the body has the lines, and the headers `Draftmark-Watermark` and `Draftmark-Status` describe them; there is no `binary`.
+
+### Writing rows
+
+`INSERT` suits small amounts; `VALUES` takes about 5,000 rows a second, and [`draftmark load`](../docs/loading.md) is far faster. Values are cast to the columns' types. The query of an `INSERT` or `CREATE TABLE AS` runs in `exact` mode, refuses a partial answer, and adds no bound columns. Both statements return once queries see the rows, or after at most 5 s more. An `INSERT` without a key first waits for the same user's equal ones. There is no `RETURNING`, `ON CONFLICT` or `DEFAULT VALUES`.
+
+An `INSERT` has an invalid value, exceeds a limit, or its query fails; or a table refuses a transaction's rows before its `COMMIT` starts to store them
+
+### Querying
+
+| Field | Default | Meaning |
+|---|---|---|
+| `attempt` | | With an `INSERT` without that key: `[unique id, number of earlier attempts]`. Attempts of one id store each row once, and still resume an earlier failure of the statement. |

@@ -54,3 +54,9 @@ The refusals include SQL that no mode supported. Before this work, the first row
 | `GROUP BY` a number with many values, under a filter that leaves few | Refused, in 2 of the 1,198 |
 
 Of the sweep's statements, 87 more are over four times as wide as in 0.4.0, and over 2%. I did not sort all of them by cause.
+
+## Details of version 0.5.0
+
+### Where the width comes from
+
+Up to 0.5% of outliers, such as sentinels, change little. Where float64 rounds the other values away, it is that of the sample alone. It stays wide with huge values of both signs, and until the table's first window.

@@ -74,3 +74,14 @@ Records expire after 25 hours of ticks, counting at most 10 s per tick, so neith
 the window. Those of a permanent batch's pieces last until it finishes or its table is dropped. Finished records are on disk, 56 bytes each per replica, with 0.25 bytes each in memory.
 Each shard with rows of a keyed batch keeps such a record too, for an [override](../docs/durability.md#operator-override) that loses the first.
 The batch id has 48 random bits and a 48-bit checksum of the key, the rows and the routing, from which a retry finds the pieces that an override has lost.
+
+## Details of version 0.5.0
+
+### Retries
+
+An unfinished one can be completed at any time. It expires only on a home shard with 50,000 unfinished batches, and
+  its retry then gets 409 `already_exists`.
+
+- With `retention`, rows age from the attempt that stored them. If rows of an unfinished batch expired on a lagging shard before any
+  answer had them, its retry stores those again, and gets a later `watermark`. A retry that finds such rows past half of
+  their retention waits until the shard is covered again.

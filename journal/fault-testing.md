@@ -167,7 +167,7 @@ lacked, and it got HTTP 500. A model set now takes the columns that its models h
 **Bug 13,** from the simulator. If at most one fast sync followed a slow period, the disk counted as slow until the next sync, so an idle
 shard never returned to its preferred primary. Ticks hide that in a real cluster. Only a slow or stalled sync now renews the verdict.
 
-**The exact query that failed after a zone was lost** ([doubling](../docs/benchmarks.md#doubling-under-load)) left no history. The code had one
+**The exact query that failed after a zone was lost** ([doubling](benchmarks-of-the-mixtures.md#doubling-under-load)) left no history. The code had one
 such path: if a primary dies just after it closes a tick, both followers refuse that tick after 0.5 s, before their election. A scan now
 retries for 4 s. A test with injected errors covers it; the loss of a zone was not repeated.
 
@@ -358,3 +358,57 @@ in both `SUM` and `AVG`, by 0.25 and 0.06 half-widths, and the next `model` answ
 such answers. Under 1,000 cells, a shortfall now counts
 only if it is significant at 0.01, or if any cell is over a half-width outside its interval. Larger sets keep the plain 95%.
 An independent review accepted this, and had the test count lanes. It is weaker for small sets: of 31 lanes, 6 narrow misses fail where 2 did.
+
+## Details of version 0.5.0
+
+### Promises and rules
+
+| Promise | Rule |
+|---|---|
+| An acknowledged row is in every later model and exact answer. An answer covers every batch whose `watermark` it has reached; a partial one, every batch that all its lagging shards have reached. | `missing_rows` |
+| A batch is stored once and unchanged, however it is retried. No row appears before its `first_watermark`, or after only 429s. | `duplicate_rows`, `changed_rows`, `unexpected_rows` |
+| A watermark always names the same rows, and a later one lacks none of them, unless they were deleted or expired. | `repeatability` |
+| An acknowledgement has the batch's row count and two ordered watermarks, which a retry gets again. The same key with other rows is never acknowledged. | `acknowledgement`, `idempotency` |
+| `complete` includes every row acknowledged over 30 s before the request. `exact` waits for every acknowledged row. | `freshness` |
+| `partial` is stated exactly when shards lag. `as_of`, `lagging_shards` and `min_watermark` are honoured. Exact intervals have no width. | `labels` |
+| No answer, nor any shard in it, is older than in one that any gateway returned before the request. | `watermark_order` |
+| At least 95% of intervals hold the true value, per mode, for partial and other answers separately. Under 1,000 intervals, a shortfall must be significant or include a gross miss. | `coverage` |
+| Models and scans cover exactly the rows after `retained_since`. | `missing_rows`, `unexpected_rows` |
+| Rows stay for the retention period, and leave within an eighth of it, or one tick, plus 5 s, also in partial answers and with `as_of`. A watermark has one `retained_since`, and no later one has an earlier. | `retention` |
+| A change to a table or user is in effect on every gateway when its statement returns. Older rows are NULL in an added column, a table that is created again is empty, and each role may do only what it is documented to. | `catalog` |
+| A `DELETE` removes all of its rows at once, by its watermark, and no others. A change of group columns changes no count. | `deletion` |
+| A valid request fails only with a retryable error, or because retention or a deletion has passed its `as_of`. | `unexpected_error` |
+| Every batch is acknowledged in the end, `OPTIMIZE TABLE` then succeeds, and every gateway answers completely. A new batch is visible within 60 s of each fault's end, and the cluster is healthy within 90 s. While one machine fails, 90% of the other gateways' estimates are `complete`, and no batch takes over 10 s. During a planned change, all of them are. Through a cut link or a slow disk, every `model` answer is `complete`, no exact scan fails and every batch is visible within 15 s. | `progress` |
+
+### Load and faults
+
+The load has inserts with abandoned and repeated attempts, estimates and exact queries over both protocols, `OPTIMIZE TABLE`,
+deletions, and changes to tables and users. The [journal](fault-testing.md) describes each stream and scenario.
+
+| Scenarios | Fault |
+|---|---|
+| `kill-*`, `pause-*`, `training-*` | SIGKILL or SIGSTOP of nodes, the controller, a gateway, etcd members or everything, also during training |
+| `cut-*`, `slow-disk-*` | One link is cut, both ways or one, or a disk is capped at 20 IOPS |
+| `power-loss-*`, `lost-coordinator*` | Unsynced writes are lost, or all of etcd's data |
+| `full-disk-*`, `empty-disk`, `old-disk*`, `corrupt-disk` | A node's writes fail, or it restarts on missing, old or damaged data |
+| `deposed-primary` | A primary resumes after its failover with writes still to answer |
+| `restart-node`, `add-node`, `replace-*`, `rolling-restart` | Planned changes, also while the controller dies |
+
+`backup` checks that a restore has the rows and users of the backup's watermark, and that `load` and `consume` then store exactly what it lacks.
+`plant` patches six bugs into the servers, such as an acknowledgement before the fsync, and a safety rule must catch each.
+
+### Not covered
+
+- Clients do not know which shard holds a row. Past the earliest lagging watermark, a partial answer is checked only
+  against `exact` and the upper bound.
+- The local power loss does not undo directory entries or overwrites, nor the writes of etcd. Local cut links and slow disks
+  are emulated inside the servers: reads and unsynced writes stay fast. A local full disk is a file size limit of 0. Wrong clocks need several machines.
+- The rows are smooth, so the coverage shows that faults do not bias answers. It says little about hard data.
+- A failed fsync, the 24-hour life of a key, the deletion of expired files and a cluster of mixed versions are outside the fault test.
+
+### Measurements
+
+In full runs on eight cores of a shared host, one failed process, disk or link delayed a write by at most 3.2 s and its visibility by at
+most 6.4 s. Those figures predate the present models, with which one run passed. The latest (seed 1913) **failed** `progress`: a table with a
+retention was `stale` for 8 s after a lagging shard had returned. Three earlier runs failed a rule too. The [journal](fault-measurements.md)
+has every run, including the failed ones, and the figures on separate machines.

@@ -47,3 +47,35 @@ These can use the same mechanism: a column that is generated and hidden. Still n
 
 A constant Arrow array in the new module made the allocator reserve 1 GB on import, which exceeded the memory limit of the
 process that answers catalog queries. `tests/postgres/test_catalog_queries.py` found it.
+
+## Details of version 0.5.0
+
+### Queries that spell the expression
+
+In `model` and `auto` mode, the planner replaces an expression with the column that has exactly its values.
+
+| Position | Replaced if |
+|---|---|
+| In an aggregate's argument | Always |
+| In `WHERE` or `FILTER` | It reads two or more columns. |
+| A `GROUP BY` key | The column is a text, a boolean or a group column. |
+
+The expression must be spelled with the same operators and constants, in the same order. Its type must be the column's,
+with the same scale for `NUMERIC`, or both must be integers. An `AVG` of an integer or `NUMERIC` expression also uses a
+`DOUBLE PRECISION` column.
+
+### Statements
+
+| Statement | Effect |
+|---|---|
+| `ADD COLUMN` | Scans the table, and fails if the expression does for a row. Raise `timeout_ms` for a large table. The models then [retrain](../docs/changing-tables.md#retraining). |
+| Inserts and loads | A batch is refused if it has a value other than NULL or `DEFAULT` for the column, or if the expression fails for a row. |
+| `RENAME COLUMN` | The expression follows its inputs. |
+| `DROP COLUMN` of an input | Refused, unless `CASCADE` drops the generated column too. |
+| `DELETE`, backup and restore | As for any column. A backup's Parquet files have the values. |
+
+`information_schema.columns`, `pg_attribute`, `pg_attrdef` and `GET /v1/tables/NAME` show the expression.
+
+### Generated columns
+
+- A filter on the column cannot skip stored rows, so an exact query costs as much as with the expression.

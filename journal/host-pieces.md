@@ -94,3 +94,21 @@ rows and 669 MB of tables, single runs on a busy host, in ns a row:
 The guess that flushing every key's tables once per batch dominates was wrong. Huge pages stay off, since they slow ingest
 in the same process (`ingest-throughput.md`). Three threads in each slot would take every core of the host. The pieces are
 identical byte for byte with any thread count.
+
+## Details of version 0.5.0
+
+### Placement
+
+| `placement` | Where a row goes |
+|---|---|
+| `'key'` | The placement column, which is the first group column at `CREATE TABLE`, hashes to one of 65,536 slots, and the slot to a shard by jump consistent hashing. |
+| `'arrival'` | The whole batch goes to one shard. The gateway rotates over the shards whose primary is on its host, or else those with a replica there, or else all. |
+
+Stored rows never move, so a read of one key visits every shard that has ever received that key. A gateway spreads a hot key over
+several shards, gives a new shard its share of the slots, and routes around a shard that has not answered for 6 s. On over 16 shards,
+batches with under 256 rows a shard go to one shard of each group of shards. From then on a one-key read visits the key's whole group,
+except in a table with a primary key.
+
+While a shard has no quorum, batches whose key has its home there get 503, because only that shard knows whether they
+are duplicates. So do all batches while a gateway cannot reach the coordinator, because it cannot rule out a dropped table
+or user.

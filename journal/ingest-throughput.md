@@ -178,3 +178,26 @@ If a log entry of 1 MiB or more takes over 1.5 s, the gateway halves the number 
 | Arrow or Parquet up to 1 MiB, and plain CSV or NDJSON up to 256 KiB, also once decoded | The event loop |
 | Up to 32 MiB once decoded, or five times its own size up to 256 MiB | One of five threads, or one more for each of up to six users who have none |
 | Larger | One thread, one body at a time |
+
+## Details of version 0.5.0
+
+### Overload
+
+Once a gateway has 384 MiB of batches in flight, further requests wait in order with their bodies unread, so TCP slows
+their producers down. A valid batch near the 512 MiB limit takes about 1.9 GiB of memory, and gets 429 if the gateway lacks that.
+
+### Limits
+
+These add to the [HTTP limits](http.md#limits).
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Requests that wait unread | 1,024, for 8 s each | 429 |
+| Wait for a decoding thread | 8 s, and again for a body that expands to over five times its size | 429 |
+| Decoded batches in progress on a gateway | 512 MiB of Arrow data, or 8,192 batches | 429 |
+| Acknowledged rows not yet in a published model, while ticks advance | 25 s | 429 |
+| Wait of earlier rows for a shard that answers | 8 s | 429 |
+| Unfinished batches on a home shard | 100,000 | 429 |
+| Time to store one batch | 20 s | 503 |
+| Rows of one batch in one log entry | about 8 MiB of Arrow data, and at most 16 MiB, or 48 MiB if its texts repeat | Several entries, possibly in different ticks |
+| A batch's log entries before compression. Each has a copy of the texts that it uses, which matters only for long texts that repeat in a dictionary. | 1 GiB | 413, unless it is the retry of an unfinished one |

@@ -123,3 +123,76 @@ At 8802aa2, 149 of the 152 scripts passed unchanged. The other three:
 | 1.15, an outage of 26.5 hours | Ticks followed its clock steps too slowly. | It [passes](bugs/permanent-batch-stored-twice.md) at 020b29c. |
 | 1.10, a coordinator from before `recover-shard` | Its setup recovers a shard that has a quorum, which 3.20 now refuses. | With two nodes killed first, the old coordinator is refused and all 12,000 rows remain. |
 | 3.13, retries after `recover-shard` | It waits for 200. Its report also allows a refusal. | All 30 batches had lost rows and got 409. No row was stored twice. |
+
+## What version 0.4.0 fixed
+
+### Fixed: lost, duplicated and unreadable rows
+
+- Integers near both ends of `BIGINT`, or a `DELETE` with `||`, stopped every node. A failed merge, purge or training step now
+  affects only its table, and shows in the status.
+- Inserts and `TRUNCATE` could reach a dropped or renamed table whose name was in use again.
+- Parameters could be described with a narrower type than PostgreSQL's, so `DELETE` removed other rows. Malformed, read-only and
+  rolled-back statements deleted rows, and so did those after a session command that PostgreSQL rejects.
+- Batches with uneven rows or slow writes stayed partly stored, and overload collapsed ingest. Keyed retries could store rows
+  twice, or fail, beside `TRUNCATE`, `DROP COLUMN`, a clock step or a long outage.
+- An interrupted insert or load of several parts could not be completed after `DROP COLUMN`, `ADD COLUMN` or `RENAME COLUMN`.
+- One wrong clock made retention delete fresh rows, and so could a retention that was set after an outage, or set and corrected.
+  Rows expired several seconds early after etcd had no leader.
+- A flipped bit, a read error or an old coordinator made nodes discard good replicas. A replaced machine could still vote.
+- A `DELETE` with a slow condition never completed, and its purge stopped the shard. 2 GiB of text on a host stopped training.
+- Rows outlived their retention while a shard lagged, and after a clock had been ahead. Expired rows stayed on disk beside later ones.
+
+### Fixed: wrong answers
+
+- On over 32 hosts, sums and filtered counts of rare groups were far off with narrow intervals, and sums could be a certain NULL.
+- Intervals missed for second timestamps, integer and date keys with gaps, hours of the day, outliers in row expressions, rare
+  join keys, `STDDEV`, and bounds between frequent values.
+- Answers without width were wrong after `ADD COLUMN`, during `DROP TABLE`, and for `COUNT(DISTINCT)` under a row expression, joins
+  on calendar fields, an identifier's first NULLs, `NUMERIC` comparisons of over 256 groups, and extremes beyond 2^53.
+- `exact` was wrong for `COUNT(c.*)`, some grouping sets and date functions, one key after a lagging shard's return, and large
+  results while a replica moved. Several supported queries failed with `internal`.
+- Intervals missed for a column's small values, a filter that excludes a rare expensive value, rare NULLs under a second filter, and
+  a few rare groups that hold all matching rows. They also missed for mostly NULL or heavy-tailed measures, and for one key's own
+  daily cycle or dependence of text filters.
+- Intervals missed after a price change or an incident at a filter's bound, under a filter on one identifier or one key's sentinel, and for
+  expensive lanes under a filter on the carrier. On over 32 hosts, the smallest groups had no sums, and `HAVING` omitted them.
+- Intervals missed under a filter that excludes or lists ordinary texts, for numbers that repeat or replace each other, for a tariff step at a filter's
+  bound, for sums of measures that are mostly 0, and for quotients with rare small divisors.
+- A sum of float terms that cancel, such as `AVG(ended_ms - started_ms)`, was wrong without width, also after a scan. Cubes ignored the rounding in a
+  comparison of floats, and a subquery's `NUMERIC` beyond a double compared wrongly.
+- Processes that were forked from one Python client got each other's answers.
+- Ranks, roundings and comparisons of estimates had equal bounds without proof. Large `NUMERIC` results could wrap around, and one
+  `as_of` named fewer rows after an expiry.
+- A gateway whose clocks stopped during a suspension called an outdated answer `complete`.
+- The console showed old or estimated results as current or exact.
+
+### Fixed: backup, recovery and membership
+
+- An S3 backup after a `load` could not be restored. Every file of a backup is checksummed and private, and a backup deletes only
+  its own files. Backups may overlap each other, deletions and restores. Retention removed rows of unfinished restores.
+- An old coordinator was accepted. `rebuild-coordinator` could lose rows, statements and models, and move watermarks back.
+- The status called a stop safe while a shard had too few replicas. `recover-shard` deleted good copies, and brought deleted rows back.
+- Retries stored rows twice after `recover-shard` or a restore, and unfinished batches could not be completed after a restore.
+- A restore fails, and can be resumed, if `recover-shard` overrides one of its shards meanwhile.
+- `cluster status` said "Healthy" while the watermark stood still.
+- One cut link to the host of etcd's leader stopped another host's gateways until it healed. All candidates for the controller could be in one zone.
+- An old or replaced directory voted as if intact. With two of three nodes down, an earlier `DELETE` stopped the watermark.
+
+### Fixed: loading and clients
+
+- `load` lost the empty rows of partitioned CSV files, stored partitioned files twice, changed values silently, and read the
+  deleted rows of Delta Lake tables and mixed versions of S3 objects.
+- `load` dropped the rows above a wider CSV header, stored a file again through a link, and read `report1.csv` for the S3 key `report[1].csv`.
+- `consume` skipped expired records silently, missed a re-created topic, and stopped without need.
+- The error of a large `insert` named a key whose use duplicated rows. The client failed on non-ASCII credentials and some table names.
+- A conflicting `insert` stored rows, `frame.to_dict()` stored row labels, and the client could repeat a `TRUNCATE`.
+
+### Fixed: crashes, hangs and leaks
+
+- Single statements, damaged Parquet files and some numbers froze or killed a gateway, and small requests took gigabytes.
+- A client without credentials, or one user, could exclude all others.
+- Tokens and passwords reached logs and error messages. `has_table_privilege` ignored grants.
+- Training and checkpoints delayed ticks, and so did the orderly stop of a controller. Wide tables took gigabytes to train, scan or purge.
+- Concurrent training jobs had no common memory budget, and a shard's manifest grew with every tick.
+- False reports of silence deposed one busy controller after another.
+- A failed background loop went unnoticed, a busy node was taken for a cut link, and a service's cgroup memory limit was ignored.

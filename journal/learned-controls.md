@@ -89,3 +89,24 @@ Not built:
 - Three measures lowered the sampling rate from 18.6 to 12.6%, through the limit on a file's sampled values. Samples now omit the markers.
 - A measure listed its users by name, so whoever was given the name of a dropped user could confirm that user's literals. It now lists their ids.
 - A cache of column names by definition was removed: the bounds 1 and 1.0 are equal keys with different digests, so two hosts could disagree.
+
+## Details of version 0.5.0
+
+### When a table learns
+
+A control is due once five answers of one user have missed `max_error` or scanned rows. The table then
+[retrains](../docs/changing-tables.md#retraining) for all due controls, while its current models answer:
+
+- At `OPTIMIZE TABLE`, which then fits the rows up to twice.
+- In the background, after one minute or more. The wait keeps retraining within the setting `learning_core_count`, at 200,000 rows
+  per core and second: by default, two minutes for 12M rows.
+
+A `DELETE`, a shorter retention, a late delta or a failing job cancels the retraining, and restarts the wait.
+
+A control leaves in the same way after seven days without use, or when one of its columns is dropped. Controls share the
+table's [bytes](../docs/capacity.md#the-model-budget), so other queries get a smaller sample and coarser grids.
+
+### Learning
+
+- A pair with a text that is no group column may have about 16,000 values.
+- A set has time buckets in the newest rows only with up to 512 strata, and on up to 32 hosts. Shrinking to the budget removes them.

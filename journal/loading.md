@@ -290,6 +290,118 @@ Above about 3M rows/s, deltas sample fewer rows as the backlog ages, down to 30,
 wider until those are trained.
 
 One process reads one file at a time, so give several processes a part of the files each on a server with many cores.
-[Benchmarks](../docs/benchmarks.md#local-loading) has the rates on 10 and 40 servers.
+[Benchmarks](benchmarks-of-the-mixtures.md#local-loading) has the rates on 10 and 40 servers.
 
 | `group_columns` | The two columns with the most distinct values, if those repeat: under 100,000, and at least 16 for the first and 5 for the second. Candidates are text columns and integers named like `store_id`, `l_suppkey` or `zip_code`. Up to two more follow: such integers with over 16 values and 50 rows a value, a first or second text column with over 16 values, and one text column named like `event_type` with 3 to 16 values. A column that is nearly constant, or that another one determines, is skipped. [`ALTER TABLE`](../docs/changing-tables.md) changes the choice. |
+
+## Details of version 0.5.0
+
+### Paths
+
+| Path | Files |
+|---|---|
+| A directory or a glob | Every file below it, except empty ones and names that start with `.` or `_`, such as `_SUCCESS`. A file with several paths is read once, unless a link to the file itself gives it other partition values. If a link to its directory does, load the paths in separate commands. A link without a target is refused. So is any part of a Delta Lake or Hudi table, because its files include deleted rows; only a command that names one file alone reads it. |
+| Several paths, as from a shell's glob | Each of them, except empty files |
+| Through a `_temporary` directory | None, because those are uncommitted files of Spark or Hadoop. Move a file to load it. |
+| `-` | Standard input, which is first copied to a temporary file |
+| `s3://BUCKET/PATH` | An object, a prefix or a glob, which is first copied to `TMPDIR`. An object that is replaced during its copy is refused. Set `AWS_REGION`, and `AWS_ENDPOINT_URL` for a server other than Amazon's. Credentials come from the AWS SDK's usual sources, such as `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`. |
+| Below `NAME=VALUE` directories | Each such directory in the absolute path is a column, as in Hive; a path has at most 10. A path through a link has the values of its target, unless it has one that the target lacks. A point in their numbers is a decimal point. A file that has the column itself must agree. Values such as `1.10` are `TEXT`. `--no-partitions` ignores them. |
+
+A path that exists, on disk or in S3, is not read as a glob.
+
+`--exclude-column NAME` leaves out a column of the files or directories, and can be repeated. If no column has exactly that
+name, it means the one that differs only in case and inner punctuation: `weight_kg` for `Weight (kg)`, but never `_id` for
+`id`. A column that the table has must be spelled as in the input or as in the table.
+
+### Reruns
+
+Options that read the file
+  differently are refused, as is another choice of partition columns. No new file is stored then. A file is also refused
+  below directories that spell its stored partition values differently, such as `month=1` for `month=01`.
+
+- In a table that version 0.4.0 or earlier created, `load` scans for the rows of each new file that has partition values, and refuses
+  the file if it finds one. If the table was restored, or may have rows of 0.2.0, and no `TRUNCATE` has followed, it does so for every
+  new file. The scans need `SELECT`; `--accept-duplicates` omits them.
+- After [`recover-shard`](../docs/durability.md#operator-override), a rerun stores the lost rows. Its count includes all rows of each part that it has repaired.
+- A file that was begun is completed after `DROP COLUMN` or `RENAME COLUMN`. It must have each column's current name, or each
+  column's first name.
+
+### Loading in place
+
+Anything else is refused. The rows go to the shards whose primary is on that server, or else to those with
+a replica there, so only their compressed log entries cross the network.
+
+The command runs at the lowest CPU priority, and yields to other inserts, to training and to queries. It fails if one batch has waited
+for 15 minutes, and a rerun resumes it. Above about 3M rows/s, intervals over the newest rows are wider until those are trained.
+One process reads one file at a time, so give several processes a part of the files each on a server with many cores.
+Benchmarks has the rates [in place](benchmarks-of-the-mixtures.md#local-loading) and [by format](benchmarks-of-the-mixtures.md#loading-files).
+
+### Inferring a table
+
+Symbols are spelled where they tell names apart: `#` is `number`, and `Margin %` beside `Margin` is `margin_percent`.
+
+| Part | Rule |
+|---|---|
+| Decimals of over 18 digits | `BIGINT` or `NUMERIC(18, s)` if that keeps every digit in the files, with up to 6 decimal places or as many as are used. Otherwise `TEXT`. |
+
+One value such as `00501`, `+4915112345678`, `C536379`, `1.2.3` or `40-47-84` makes the column `TEXT`. So does `12E3` among integers, or an integer beyond `BIGINT`.
+
+A column that is nearly constant, or that another one determines, is skipped.
+
+### Accepted forms
+
+| Subject | Forms |
+|---|---|
+| Row labels | An unnamed first column of integers, and an integer `__index_level_0__` of pandas, are skipped. `--create` keeps the former as `column_1` unless it counts the rows. A named pandas index in Parquet is a column, also if it is a range. |
+
+A `TEXT` column also takes these types:
+
+| Type | Text |
+|---|---|
+| Boolean, integer, decimal, UUID | `true`, `18446744073709551615`, `1.50`, `61c7eaa9-b543-436d-b937-15e46f3ca5e9` |
+| Time, duration | `06:30:00.25`, `-48:00:00` |
+| Binary | The text itself if it is UTF-8; otherwise, and for a fixed length, `\xff00` |
+| List, struct, map, JSON array or object | Compact JSON. `load` and the Python client convert these; a gateway refuses them in an Arrow or Parquet body. |
+
+### Ambiguous files
+
+Strings in JSON, Parquet and Arrow follow the same rules as CSV fields.
+`load` refuses `--empty-rows skip` and a `--header-line` above 1 if no file is CSV.
+
+A number in a timestamp or date column. With the option, a date column of only values like `20270113` still holds those dates, and any other value like `20270113`, `202701` or `20270113103000` is refused. A timestamp column takes it for a Unix time if most of its numbers of that length spell no date; so does a date column, except for 8 digits.
+
+A CSV row that repeats the header, in any case and spelling. With the names in another order, it can only be kept.
+
+A value that starts with `"`, between tabs or `\|`, where neither the header nor a row shows that values are quoted. A `.tsv`, `.tab` or `.txt` file of one column counts as tab-separated.
+
+### Refusals
+
+Row 1 is the first row below the header. These refuse the whole input: NaN and infinities; NULL in the time column; an
+overflow, or a number such as `1e-400` that a float would round to 0; a pandas period; times mixed with other Python objects;
+a fraction in an integer column, or a typed integer that a double cannot hold; a timestamp outside the years 1
+to 9999, or with a zone abbreviation other than UTC or GMT and no offset, or at a local time that its named zone skips or repeats; invalid UTF-8 or NUL in text; an unknown or repeated column;
+a row with too many or too few fields; an unclosed quote, or text after a closing one; a Parquet page with a wrong
+checksum; concatenated Parquet files.
+
+| Limit | Value |
+|---|---|
+| One request, as sent, decompressed or decoded. An Arrow dictionary counts whole for each delta, and by 1/16 for each record batch. | 512 MiB |
+| Parquet pages in one request, by the sizes in their headers, before any is decompressed | 512 MiB |
+| Arrow or Parquet schemas and metadata in one request: 512 bytes an entry, and eight times its names and values | 512 MiB |
+| Scale of an Arrow or Parquet decimal | -18 to 38, or to 76 with 256 bits |
+
+### HTTP interface
+
+| Endpoint | Role | Purpose |
+|---|---|---|
+| `POST /v1/tables/{table}/streams/{name}` | the same | Reads or advances a [consumer's position](../docs/streaming.md#exactly-once). |
+| `POST /v1/tables/{table}/keys` | the same | Takes a JSON array of up to 16 idempotency keys, and returns those that are in use. |
+| `GET /v1/tables/{table}/keys` | the same | `has_unrecorded_files`: whether the table may hold [files that 0.2.0 loaded](../docs/loading.md#reruns). |
+| `GET /v1/local-load` | reader | Succeeds if the gateway takes a [local load](../docs/loading.md#loading-in-place) from this client. |
+
+With `?include_dropped=true`, which needs `INSERT`, one table's includes its dropped columns.
+
+### Inserting
+
+To complete an insert during or after `ALTER TABLE`, `?column_count=N` limits a batch to the table's first N columns, dropped ones included.
+With `&stored_names=true` as well, its columns have the `name` that `?include_dropped=true` lists, which a rename does not change.

@@ -59,3 +59,56 @@ To find lost keys, a batch whose home is a recovered shard asks every shard, and
 25 hours, and has no end for `permanent:` keys. Each shard keeps the keys of its rows, and without limit the last one of each stream. Restored
 keys are copied to other shards, and so are those of version 0.3.0 or earlier, as soon as no shard lags after the upgrade. Every shard gets a copy up to
 6 million keys divided by the number of shards, and beyond that at least four do.
+
+## Details of version 0.5.0
+
+### Operator override
+
+If a shard cannot form a quorum and the missing replicas will not return:
+
+```sh
+draftmark cluster recover-shard --directory DIR 7 --from-node node-2 --accept-data-loss
+```
+
+That replica's copy becomes the shard. Acknowledged rows that it lacks are lost, and the models that may have counted them are
+rebuilt. New rows are stamped after every tick issued so far. If it has damaged files, only those move to `corrupt/`, and their
+rows are lost. Deletions that it missed apply before it answers.
+
+The command compares the copies on the nodes that run, so start every node that still has its disk. It refuses:
+
+- a shard that has a quorum, or a voter that runs and does not answer the command, which takes 3 s to rule out;
+- a stopped node, while another has an undamaged copy;
+- a copy that is less complete than another undamaged one, or has no more rows without its damaged file;
+- a copy, such as an old disk snapshot, that lacks a deletion which the coordinator no longer has, or is stopped and may lack one.
+  That keeps a table's last 100, and before those up to 8 MiB, or 256 KiB compressed. With `--accept-deleted-rows` the rows of the
+  earlier ones return, so repeat those;
+- an empty copy, unless all voters run and are empty.
+
+The other replicas stop, and keep their files until the chosen one has taken over. Until then, the command can name another
+node. Afterwards each moves its checkpoint to `shards/N/superseded-EPOCH/`, which becomes `shards/N.superseded-EPOCH/` if the replica leaves the node. Delete that
+directory when you no longer need it.
+
+Resending batches under their keys, or running `load` again, stores exactly the lost rows; it waits until the shard has taken over. A stream continues without those of its
+finished batches. Where the lost rows cannot be identified, the retry gets 409 `already_exists`: delete its rows, then send it under a new key.
+That is the case if:
+
+- version 0.4.0 or earlier stored the batch, or a restore did, or the table is of such a version and the batch is lost whole;
+- a later `DELETE` may apply to it, or a recovery has lost a damaged file of the table or of keys;
+- it is past its table's retention, or over 24 hours old without a `permanent:` key, or its routing map is retired;
+- it has over 8 MiB and is encoded differently, so that it has other chunks.
+
+A later backup keeps the refusal of each batch that was not resent, and restoring an earlier one ends it.
+
+For 25 hours after a recovery, a batch whose key belongs to that shard asks every shard for the key, and gets 503 while one does not answer.
+For `permanent:` keys this has no end. Restored keys, and those of version 0.3.0 or earlier, are copied to at least four shards or to all.
+
+If a recovery may have lost all those copies, or came before they were made, the shard cannot tell a retry from a new batch. It then refuses
+every unknown key of the affected tables with 400, and so does a table that is restored from a later backup. After an upgrade, this applies to
+every shard that an earlier version recovered, for the tables that may have rows of 0.3.0 or earlier. Once no producer
+resends an earlier batch, run:
+
+```sh
+draftmark cluster accept-duplicates --directory DIR
+```
+
+[Benchmarks](benchmarks-of-the-mixtures.md#replication-and-failover) has the failover times, and [fault testing](../docs/fault-testing.md) describes how these guarantees are checked.

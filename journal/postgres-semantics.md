@@ -26,3 +26,10 @@ The rejected options were rejected by reasoning, unless a measurement is given.
 - `IN` was assumed to cast everything to one type. PostgreSQL does so only for two or more constants, and then resolves `=` again: with `r` a `REAL` 1.1, `r IN (1.1, 2)` is true and `r IN (1.1)` is false.
 - PostgreSQL is not always the more precise: its `stddev(integer)` near 7e8 has 9 digits. The test allows for that.
 - Each exact query of the differential test waited about 90 ms for a new watermark, until the test set `as_of`.
+
+## Details of version 0.5.0
+
+### Differences from PostgreSQL
+
+- `SUM(a * x + b)` is computed as `a * SUM(x) + b * COUNT(x)`, so with quotients, and with floats outside mode `exact`, its last digits can round differently. `SUM(real)` is added in double precision and rounded once. As in PostgreSQL, the order in which floats are added decides a comparison or a rank of totals that tie.
+- A `numeric` quotient in an aggregate's argument or a preview's `ORDER BY`, as in `AVG(price / distance)`, has a double's precision. Products are exact, up to 38 digits. An average of over 16 digits keeps more of its fraction than PostgreSQL's, so its `floor` or `ceil` can differ by one.

@@ -22,7 +22,7 @@
 These supplement [the manual](../docs/operations.md).
 
 `--host-id` defaults to the host name and must not change. Replicas of a shard go to different hosts and
-[zones](../docs/balancing.md) (`--zone`) where there are enough. With `--count` above 1, the command forks one
+[zones](../docs/operations.md#zones-and-balancing) (`--zone`) where there are enough. With `--count` above 1, the command forks one
 process per node or gateway, restarts one that exits after 5 s, and on Linux takes them along if it is killed. The
 nodes then also get a relay process, which holds the host's one watch; while it is down, each opens its own. Above 32 hosts, only 32 watch etcd, and
 the others follow two of those. A gateway has
@@ -34,3 +34,18 @@ reads of etcd and their queries: a gateway that is evaluating a query, or is bus
 `model` and `auto` queries. If that one fails or is silent for 0.2 s, the query runs again where it arrived. Queries with
 `min_watermark`, a `timeout_ms` over 1,000 or over 16 KiB of SQL always run where they arrive, and so do inserts: spread
 more than about 1M rows/s over several ports.
+
+## Details of version 0.5.0
+
+### One host
+
+`up` returns when every shard is fully replicated and every gateway answers. If it fails or is interrupted, it stops
+what it started. On an existing directory it starts the processes that are not running, on their previous ports where
+those are free. It keeps that cluster's size, and only warns if a shard is still under-replicated after 30 s.
+Nothing restarts a process of a local cluster that exits. By default there are three gateways per four cores, up to 24. They
+share the queries that arrive at any of their ports.
+
+`--hosts H` divides the nodes, and the gateways, among H host ids. They then place replicas, train and download models as
+separate servers do, so `sent_bytes` in the status shows the traffic of such a cluster.
+
+A `stages of` line divides the time of a tick, a training job or a model load. `SIGUSR1` adds the stack of each thread, once the main thread runs Python code.

@@ -148,3 +148,33 @@ it fell from 291 to 60 ms, in one run each on different machines.
 
 What remains under the GIL is sqlglot's parser, building Arrow texts, freeing large buffers, and PostgreSQL's rows. A gateway process for expensive
 queries alone was considered and not built: it needs its own supervision, memory limits and copy of each model set, and results would still pass through the first process.
+
+## Details of version 0.5.0
+
+### Limits
+
+| Limit | Value | Status |
+|---|---|---|
+| Request line and headers | 16 KiB | 413 |
+| Pipelined requests that are read ahead, per gateway; a connection reads about 256 KiB ahead | 128 MiB | 429 |
+| Password | 1,024 characters, in Unicode's NFKC form | 413 |
+| Passwords waiting to be checked, per gateway | 1,024, but always one for each user; 256 per user name, and as many for the first checks of its client addresses | 429 |
+| Query body | 2 MiB | 413 |
+| Batch body, and batch once decoded, with absent and dropped columns | 512 MiB | 413 |
+| Tables; users | 1,000; 10,000 | 413 |
+| `Idempotency-Key` | 512 characters | 400 |
+| Time to send a body | 120 s | 504 |
+| Batches in flight, per gateway, from upload to acknowledgement | 1 GiB; each counts as at least 256 KiB | 429 |
+| Query bodies over 16 KiB in flight, per gateway | 128 MiB | 429 |
+| Memory of one query on a gateway, or of its scan of one shard | 768 MiB, copies included: 256 MiB of preview rows | 413 |
+| Memory of all queries over 8 MiB, per gateway | 1 GiB; 768 MiB per user | 429 |
+| Unread results and open portals of both protocols, per gateway | 1 GiB; 896 MiB for results over 4 MiB; three quarters of either per user | 429 |
+| Authenticated connections, per gateway | 8,192; 7,168 per user; an admin can always have 32 | 429 |
+| Statements in progress, per gateway | 4,096 | 429 |
+| Queries waiting for a gateway's CPU | 200 ms of work, between 64 and 2,048 queries; under sustained overload, 80 ms of work and a wait of 1 s or `timeout_ms` | 429 |
+| Exact queries and previews, per gateway | 8 running; 256 queued per user | 429 |
+| Model queries that cost over 100 ms, per gateway | 2 running; 16 queued per user, or 1 under overload | 429 |
+
+[SQL](../docs/sql.md#limits) and [ingest](../docs/ingest.md#limits) have further limits. One user gets at most seven eighths of the batches, query bodies and
+statements in progress, and a free query slot goes to the user with the fewest running queries. When a gateway needs room, it closes the oldest
+unauthenticated connections, and those that hold results and have read nothing for 2 s. An `Upgrade` header is declined, and closes the connection.

@@ -78,3 +78,10 @@ At 25 ms a query, 400 queries/s need 10 cores, so a local cluster now has a gate
 
 A profile of 5c372b4 under the four-gateway load: estimation 56% of the samples, inserts 8%, building model sets 3%, finishing 3%,
 parsing and planning 2%, encoding and sending 1%. A cache of bound plans would thus save little, and was not built.
+
+## Details of version 0.5.0
+
+### Several hosts
+
+Inserts, and queries with `min_watermark`, `include_group_ids`, a `timeout_ms` over 1,000 or over 16 KiB of SQL, always run where they arrive, so spread
+more than about 1M rows/s over several ports.

@@ -61,3 +61,17 @@ A grouped query takes 0.77 s on 2,700 entries and 1.04 s on 52,000, of which 0.7
 
 A new table cannot take the name, or a writer could show an admin a forged log. The catalogs omit it, because tools that copy or drop every
 listed table would fail on it. `DELETE` refuses it: its subqueries are scanned on the nodes, where the log would look empty, and `NOT IN` would match every row.
+
+## Details of version 0.5.0
+
+### Quotas
+
+A change applies from the next statement. `SHOW` has the lowest value at the session's start.
+
+All gateways count together, on the nodes of the first shard; while none of those answers, each gateway allows the whole quota.
+A burst can use one second's quota at once. Scans pay afterwards, so each gateway can exceed the quota briefly, and then waits longer.
+
+### Query log
+
+It needs no grant, and works in joins, views and `INSERT`, but not in `DELETE` or with `as_of`. A view of it shows what its reader may see.
+The catalogs do not list it, so create a view for a tool that needs them.

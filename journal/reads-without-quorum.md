@@ -50,3 +50,14 @@ after that fix. The promises held. Two of the three began within 0.2 s after a c
 - The proof for the catalog needs a change to reach a witness of the last view. It fails if enough holders are replaced, and a change is made,
   with no publication in between.
 - The processes of a host do not share these reads. With thousands of gateway processes, the witnesses would be saturated. That was not measured.
+
+## Details of version 0.5.0
+
+### Without the coordinator
+
+Each view names up to 24 nodes as its *witnesses*, and the next view reaches one of them before it is published. A gateway that lacks
+a majority of the coordinator asks all of them. It answers a `model` or `auto` query once they have shown no later
+view and no change to users, grants or tables, for at most an hour in all. So a `REVOKE` or `DELETE` that has returned is also in effect on a
+gateway that is merely cut off: that one refuses.
+
+It also refuses, with 503, if a witness is down, or if the outage began before it had loaded the last view or catalog change. That takes up to about 0.2 s.

@@ -159,3 +159,25 @@ Limits:
   check is predicted to take over 60 CPU seconds per shard.
 - A group that the model did not list is not sampled.
 - Measured coverage is per gateway, and restarts with it.
+
+## Details of version 0.5.0
+
+### Refinement
+
+| Situation | What is scanned | Budget per gateway process |
+|---|---|---|
+| `timeout_ms` over 300 | Whatever fits into 85% of the remaining time, at low priority | None |
+| Default timeout, queries rarely overlap | Drill-downs, and scans of up to 60 ms on up to 8 cores | 2 cores |
+| Default timeout, busy gateway | Drill-downs and small tables, for up to 1,000 groups, until 90 to 200 ms after the query arrived | 0.4 to 1 core |
+| The same, over 90% busy | Nothing | |
+
+### Slow models
+
+While queries rarely overlap, a scan replaces a model computation that has used 100 ms of CPU and as long as the scan would take. Such a gateway
+also scans instead of returning a wide answer, if that takes at most twice as long as the query already has. Without `timeout_ms`, this can take up to 10 s.
+
+#### Visible errors
+
+Without `allow_wide`, an answer with a [visible error](../docs/answers.md#visible-errors) is refined again, at low priority, until 10 s after the
+query arrived. If the whole query does not fit, only the groups with such errors are scanned. A `timeout_ms` replaces those 10 s, and at 300 or less
+rules this step out, as does a gateway that is over 90% busy. An error that remains refuses the answer.

@@ -90,3 +90,46 @@ counts for every shard that had no primary meanwhile.
   quorum of the voters reports all entries that it knew as committed.
 - The primary role returns to the first target replica once that has been caught up for 5 s, unless it is slow.
 - A proposal is refused with `overloaded` past 128 MiB of backlog on the primary.
+
+## Details of version 0.5.0
+
+### Guarantees
+
+| Guarantee | Mechanism | Limit |
+|---|---|---|
+| An acknowledged row survives the loss of any one replica | The acknowledgement waits for two of three fsyncs, or for all with fewer than three replicas | A one-node cluster has one copy. With two, writes stop while either node is down. Disks must honour `fdatasync`. |
+| It survives a power loss of all nodes, even if one disk returns empty, old or corrupt | Recovery then hears all three replicas | Two disks known to be damaged or old stop the shard. A disk that went back to a time after its node's last start looks healthy, so with a second damaged one it can lose rows undetected. |
+| A deposed primary acknowledges nothing that the new one lacks | The new primary fences a quorum and obtains its most recent log | None: no clock or lease is involved. |
+| A closed tick holds the same rows on every replica, forever | Ticks close through the log, and only committed entries are applied | An [override](../docs/durability.md#operator-override) can remove rows. |
+| A failed primary is replaced within 5 s | Followers time out, poll each other, and compare-and-swap the epoch record | It needs the coordinator and two trusted replicas. |
+| A healthy primary is not deposed by one cut-off follower or by a coordinator outage | An election starts only when a quorum has lost the primary | |
+| One cut link or slow disk stops no shard | [Detours and handovers](../docs/durability.md#cut-links-and-slow-disks) | A detour needs a third node that reaches both ends. |
+| A full disk or a failed fsync loses nothing | The node never retries the fsync. It [waits for space](../docs/disk-space.md), and exits after any other disk error. | Free the space, or replace the disk and restart the node. |
+
+A lost coordinator can be [rebuilt from the nodes](../docs/coordinator-recovery.md). A node refuses one that holds another cluster, is at an
+earlier epoch than the node's log, or disagrees with a replica about the last override. It then exits, and deletes nothing.
+
+### Failed replicas
+
+A restarted replica may be running on a restored copy of its disk, and cannot tell. It is **untrusted** until a live
+primary has caught it up, which takes about a second when it is not far behind. Its fsyncs count toward
+acknowledgements at once, but an election needs either two trusted replicas or all three.
+
+### Replaced machines
+
+A node's new process supersedes every earlier process of that name, which then exits. A node that starts on a replaced directory is
+refused while its replacement runs, but displaces one that is stopped or stalled for 3 s. Its replicas then count as damaged until they
+have caught up. So disable the service on a replaced machine. After a start without the disk, the returning disk still counts for every
+shard that had no primary meanwhile.
+
+### Early failover
+
+An answer from the models waits for no shard and no controller. An `exact` query without `as_of` needs a new tick, and so the controller
+and every primary. While it waits, its gateway reports a node that is silent for 1 s. A silent primary is then replaced after about 1 s
+instead of 2 to 3 s, and a controller after a third of `controller_timeout_s`. A controller that gets SIGTERM resigns at once.
+
+### Repair and membership
+
+A lagging replica catches up from the primary's log, or else copies a checkpoint at up to 128 MiB/s per source node. A node keeps up
+to 2 GiB of log entries for an absent replica, and up to 16 GiB for one that is catching up; a repair that outlasts this starts over.
+A new replica votes only once it has caught up, and a replica that has left deletes its data after 10 s.

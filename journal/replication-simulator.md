@@ -41,7 +41,7 @@ These supplement [the manual](../docs/durability.md).
 
 ### Measurements
 
-[Benchmarks](../docs/benchmarks.md#replication-and-failover) has the figures.
+[Benchmarks](benchmarks-of-the-mixtures.md#replication-and-failover) has the figures.
 
 ### The simulator
 

@@ -79,3 +79,11 @@ Three gateways on three cores, the standard mix.
 
 **The wrong guess** was that the HTTP library held much of the cost: it held 4%. No remaining step in this path exceeds 0.1 ms.
 Reaching 1 ms needs one compiled call from a statement's template to the response, fewer timers, and a cheaper RPC for the watermark.
+
+## Details of version 0.5.0
+
+### Querying
+
+Bounds waiting, scanning and refinement, and is at most 7 days. The default is 10,000 for a query that needs a scan in `auto`, unless the gateway is saturated; 60,000 for `exact` and previews; and 600,000 for DDL and `OPTIMIZE`. A [slow model](../docs/refinement.md#slow-models) and reading joined rows may use 10 s regardless, and the coordinator read a second. A model answer that is predicted to exceed both 10 s and the timeout is refused with `needs_exact`.
+
+It also adds `schema_id`, which changes with the query's tables and their columns, and for a result with one time bucket `time_bucket_us`, its nominal width.

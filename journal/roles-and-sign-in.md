@@ -55,3 +55,37 @@ Records of six fields, decoded per CPU second, in batches of 100,000 (Avro: 30,0
 | One `--field` | 65,000 | 31,000 to 38,000 |
 
 Flattening records with msgspec was not built: it refuses `NaN`, and hides a duplicate key, which the other paths report.
+
+## Details of version 0.5.0
+
+### LDAP
+
+| Option | Default | Meaning |
+|---|---|---|
+| `--ldap-url` | | `ldaps://HOST[:PORT]`, or `ldap://` for StartTLS. The certificate and its host name are always verified. |
+| `--ldap-ca-file` | The system's CAs | |
+| `--ldap-base-dn` | | Where searches start |
+| `--ldap-bind-dn`, `--ldap-bind-password-file` | Anonymous | The account that searches |
+| `--ldap-user-filter` | `(uid={user})` | It must find one entry. |
+| `--ldap-user-dn` | | A DN with `{user}`. The gateway then binds first, and searches for the groups as the user. |
+| `--ldap-group-base-dn` | `--ldap-base-dn` | |
+| `--ldap-group-filter` | `(\|(member={dn})(uniqueMember={dn})(memberUid={user}))` | Finds the groups, whose names are their `cn`. |
+| `--ldap-cache-s` | 5 | How long HTTP requests reuse a successful check. A new PostgreSQL session never does. |
+| `--ldap-session-s` | 28,800 | After this time, a PostgreSQL session ends at its next statement. |
+
+The last two limit how long a removed user, group or password still works. A check takes about 10 ms of the gateway's CPU, so a longer
+`--ldap-cache-s` helps with many HTTP users. If the directory gives no answer within 5 s, the
+sign-in fails with `unavailable`, and the gateway logs the cause. Open sessions and other users continue. Referrals are not followed.
+
+### OpenID Connect
+
+| Option | Default | Meaning |
+|---|---|---|
+| `--oidc-issuer` | | Exactly the tokens' `iss`. It needs `https`, except on loopback. |
+| `--oidc-audience` | | What `aud` must contain |
+| `--oidc-ca-file` | The system's CAs | |
+| `--oidc-user-claim` | `preferred_username` | The user's name. A token without this claim is named by its `sub`. |
+| `--oidc-groups-claim` | `groups` | A list of group names, or one |
+
+The gateway fetches the issuer's keys again when they are a minute old, and for an unknown key id, at most once a second. It uses
+them for up to five minutes, so after that an unreachable issuer lets no one in.

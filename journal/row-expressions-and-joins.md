@@ -69,3 +69,9 @@ gets 10 s. `auto` then answers all 82.
 ## Too many points
 
 Right after a bulk load of 31M rows, `origin_country <> destination_country` was charged 1,201 MiB for its points. That was `limit_exceeded`, for which `auto` scans only within the default 300 ms, so two of the 82 `shipments` queries were refused. It is now `needs_exact`, which gets 10 s. Thinning the points would let `model` mode answer too; it was not built, since deltas have no thinned copies.
+
+## Details of version 0.5.0
+
+### Joins and subqueries
+
+The main table is the largest, unless the join needs that one's keys to be the unique ones. Any other table of up to 1,000,000 rows is scanned by each query, in every mode, and is not counted in `rows_scanned`.

@@ -629,7 +629,7 @@ Run one node per server.
 | Disk | 16 bytes a row on each of three replicas, with logs and models. The fullest node held 1.44 times the mean. | 90 GB, and 130 GB on the fullest; 17 GB more a day |
 | CPU | 73 cores in all at 2M rows/s, with two `exact` queries always running and `OPTIMIZE TABLE` | One core. Each job waits for its slowest server. |
 | Memory | A node process peaked at 2.0 GB at the median, and at 2.7 GB at most. | 4 GB |
-| Network | 198 MB/s from all servers, of which 88 for scans | Under 1 MB/s on average. [Training](../docs/training.md#500-hosts) has its share. |
+| Network | 198 MB/s from all servers, of which 88 for scans | Under 1 MB/s on average. [Training](../docs/training.md#many-hosts) has its share. |
 
 The disk figures are from 50 servers. All predate the current models.
 

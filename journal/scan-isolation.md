@@ -58,3 +58,10 @@ Each gateway had its own budget of up to 0.08 cores. The 24 gateways of a large 
 in shared memory, and keeps it while it has answers to audit.
 
 Refinement still has a budget per process, of 0.4 to 1 core under contention. Only drill-downs use it on a large table, and none at the minimum effort.
+
+## Details of version 0.5.0
+
+### Exact scans
+
+Beside 16 loops of another user's exact queries on those cores, 40 estimates a second had a p50 of 18 ms instead of 15, and a p90 of 63 instead
+of 60. None was refused ([`benchmarks.scan_isolation`](scan-isolation.md)).

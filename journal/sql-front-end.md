@@ -44,3 +44,25 @@ CPU times on a shared machine with a load average of 27 to 80, where repeated ru
 | Several small changes together: `COUNT(*)` without constant folding, a dtype table, `array_take` (parse, plan and finish of a top 100) | 833 µs | 450 to 653 µs |
 
 No step dominates the rest. Caching the syntax tree by the statement's shape could save most of the 170 µs of parsing, 4% of the budget, and was not built. Sorting 18,000 text keys still takes 3.9 ms in Arrow.
+
+## Details of version 0.5.0
+
+### Statements
+
+A column may be [generated](../docs/changing-tables.md#generated-columns), and a table may have a [`PRIMARY KEY`](../docs/primary-keys.md). `(LIKE u INCLUDING ALL)` copies a definition. Every table is in the schema `public`. A name may also have a database before that, which over the PostgreSQL protocol must be the session's if the statement deletes.
+
+### Queries
+
+| Clause | Accepts |
+|---|---|
+| Arguments of aggregates | Any expression of a row's columns. The models answer a linear combination of columns (`cost - 2 * weight + 1`) in `SUM` and `AVG`, a monotonic function of one column in `MIN` and `MAX`, and a `CASE`, `COALESCE`, `ABS`, `GREATEST` or `LEAST` of those; in other aggregates, `a * column + b`. Anything else, such as `weight * distance`, is a row expression. |
+
+The models answer a comparison of a constant with a column, a monotonic expression of one (`weight * 2.2`, `ts::date`), `lower()` or `upper()` of one, a calendar field, or a `CASE` of those. Anything else, such as `cost > revenue`, is a row expression.
+
+Expressions, ordinals and aliases. A key is a column, a time bucket, a calendar field, or arithmetic on one numeric column, such as `floor((x - origin) / width)`, `round(x)`, `n % 7` or `width_bucket`; a one-to-one or [text function](../docs/sql.md#text-functions) of one of those; or a `CASE` or condition whose other results are constants. `ROLLUP`, `CUBE`, `GROUPING SETS` and `grouping()` run one aggregation for each set.
+
+Grouping by the raw values of a timestamp or floating-point column needs a scan. So does a key other than `floor((x - origin) / width)` or an integer division, unless it is increasing with at most 2,000 values, or its column spans at most 100,000 integers.
+
+### Limits
+
+Past 5,000,000 it takes 4, 16 or 64 more scans, each of a hash partition of the values.

@@ -95,7 +95,25 @@ publication is 0.2 s shorter, and each query waits for a read again.
 delays until rows were visible, 9.9 and 13.1 s, began in the interval that ends with the pause. Event loops took 16.2 to 16.9 cores, run workers
 0.8 to 1.1, nodes 7.7, ingest gateways 2.1 and clients 1.5. The clients' p99 send delay was 12 to 16 ms.
 
-**Not measured:** five minutes at a lower rate on this code, a cold gateway under this load, and other tables.
+**Not measured:** a cold gateway under this load, and other tables.
+
+## At 1,200 queries/s
+
+Commit 4c8678fc, without the lease on the view, with seed 5297: three runs of 300 s, alternately with runs of version 0.4.0 at 400 queries/s for 45 s.
+**The p99 held in two of three.** The first run lost its last four intervals, with 0.8 to 1.6 idle cores, and a plan job took 45 s in it.
+
+| | 4c8678fc | 0.4.0 |
+|---|---|---|
+| p99, ms | **488**, 205, 176 | Failed, with 2.5 cores stolen; 342; 536 |
+| Refused | **768**, 0, 0 of 360,000 | 275, 1, 0 |
+| Gateway CPU per query, ms | 14.1, 12.9, 12.7 | 25.5, 23.9, 24.5 |
+| Node cores; µs per row | 8.6, 8.6, 8.3; 4.4, 4.3, 4.2 | |
+| Million rows/s | 1.96, 2.00, 2.00 | |
+| Longest time until a row is visible, s | 8.2, 6.1, 8.9 | 7.6, 6.8, 7.6 |
+| Most deltas | 21, 14, 18 | |
+| Coverage | 98.9 / 98.7, 99.1 / 98.7, 98.9 / 98.5 | |
+| Certified | 49.6 / 72.8, 51.5 / 75.7, 52.4 / 76.7 | 40.6 / 63.7, 41.2 / 64.4, 41.2 / 62.7 |
+| Within 2% | 84.4 / 95.0, 86.0 / 96.1, 86.7 / 96.8 | 78.5 / 95.0, 80.5 / 95.6, 81.1 / 93.8 |
 
 ## Wrong guesses
 

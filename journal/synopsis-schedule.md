@@ -114,3 +114,35 @@ A window job takes all waiting deltas. Up to three overlap, once those are 15 s 
 | Subtract | A [`DELETE`](../docs/changing-tables.md#delete-and-truncate) removes rows from a file. | The deleted ones |
 | Rebuild | A model has no usable file. The newest rows are first. | Its own |
 | `OPTIMIZE TABLE` | The statement makes one *settled* plan from all rows acknowledged so far, and fits them again. Statements that arrive meanwhile share the next run. | All |
+
+## Details of version 0.5.0
+
+### Training
+
+Rows stay on their hosts. A *merger*, one node per job, adds the hosts' reports and writes a model file for one run of ticks.
+A tick waits only for its delta, and all other jobs run at low priority.
+
+## Plans
+
+A *plan* has a table's dictionaries, bins, time buckets and each key's resolution. A table gets its first at 8,192 rows, and another when its size
+changes by a factor of four, it gains a column, or its event times leave the planned ranges. A plan that fits badly widens intervals, but does not lower their coverage.
+
+## Windows
+
+The *delta* of each tick has a sample, and totals for each key. A *window* replaces a run of deltas, and adds the grids. It closes at an eighth of
+the planned rows (at most 500M), after 5 s without new rows, or at the age of 5 minutes or an eighth of the `retention`. Other jobs add adjacent files,
+shrink them to the [model budget](../docs/capacity.md#the-model-budget), subtract deleted rows and rebuild lost files, the newest rows first.
+
+### Resources and failures
+
+A host's training jobs share half of its memory. A job moves to another replica or node after 5 to 60 s without a heartbeat, and survives a change of controller.
+If training falls behind, the newest rows have no sums by key for a while, which widens their intervals.
+
+### 500 hosts
+
+The reports of a window take about 2% of its raw bytes, so more hosts get coarser grids. On over 32 hosts, deltas have no sums by key, and small keys
+have no extremes. In this simulation, which takes about four CPU hours, all training traffic was 5.8% of the raw bytes:
+
+```sh
+python -m benchmarks.synopsis_builder streaming DIRECTORY freight --seed 11 --rows 4e9 --hosts 500 --processes 12
+```

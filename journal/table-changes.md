@@ -83,3 +83,10 @@ These supplement [the manual](../docs/changing-tables.md).
 - A `DELETE` takes a scan, and rewrites each model file that loses a row. It also waits for a retraining in progress.
 - A file is fitted again from its remaining rows if it loses over half of them, if the condition is on a text too long for the
   sample, or if the file also has rows from after the statement began.
+
+## Details of version 0.5.0
+
+### Limits
+
+- If `TRUNCATE` deletes only a part of a concurrent batch, that batch's idempotency key is refused until the next `TRUNCATE`.
+- While a `TRUNCATE` is in progress, the retry of an earlier batch waits for it, and gets 429 after 25 s.

@@ -75,3 +75,13 @@ settling would join the halves again at once. It expires, or a brief outage woul
 
 Each statement moved the target tick, so under ingest no target was ever reached. The target now stays until it is done.
 A new shard that lagged was at tick 0, which selected models that were not adjacent, and the job's row count was wrong.
+
+## Details of version 0.5.0
+
+### Training states
+
+A table's *keys* are the values of its group columns, estimated within about 7%. A text counts once per 128 bytes. By default
+(`max_table_key_count` = 0) the limit is 8 million, or one per 1,500 bytes of the controller host's memory if that is less.
+Past it, the columns with the most values are omitted until at most half the limit can remain, and the models are
+retrained. Groups of an omitted column then get wider intervals. Setting a higher limit restores the columns, as does 0 if the
+default is over 10% above the limit that the table passed:

@@ -60,3 +60,12 @@ above and below it. The less sets the row apart, the more digits must agree.
 
 At least half of the rows of one kind must match, and a date or other numbers that do not match count against a row. So a carrier named Total and NULL keys are accepted. An unlabelled sum of two small numbers,
 such as 10, 20 and 30, counts as data. The first 64 number columns and the first 8 others are examined.
+
+## Details of version 0.5.0
+
+### Total rows
+
+A delimited file is refused if a row looks like the total, subtotal or average of a spreadsheet. Such a row has the sum or mean of the rows
+above or below it, and something sets it apart: a word such as `Total` in one of about 25 languages, empty fields, or its position at
+either end without a date. A carrier named Total and NULL keys are accepted. An unlabelled sum of two small numbers,
+such as 10, 20 and 30, counts as data. The first 64 number columns and the first 8 others are examined.

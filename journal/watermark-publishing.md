@@ -63,7 +63,7 @@ These supplement [the manual](../docs/watermarks.md).
 1. The controller issues a *tick* through the coordinator, and each shard closes it through its replicated log. A shard
    stamps new rows with its last closed tick plus one.
 2. The shards sample and total the new rows. For each table, a node other than the controller adds their reports into one
-   *delta* model. Later, a [window](../docs/training.md#windows) replaces a run of deltas.
+   *delta* model. Later, a [window](../docs/training.md) replaces a run of deltas.
 3. The controller stores a *manifest*, which lists every table's model files, and lets gateways load it. It waits at most
    2 s, and only for gateways that reported in the last 2.5 s.
 4. It stores the tick and the manifest's checksum on [a few nodes](../docs/coordinator-recovery.md#what-the-nodes-keep), and publishes
@@ -97,3 +97,49 @@ and after it, and only for the rows from before it.
 | One cut link | Calls go through a third node after about 3 s. Answers stay `complete`. |
 | One slow disk | A file is published once two other nodes have it, and a gateway keeps new files in memory. Answers stay `complete`. |
 | The controller is draining, has a slow disk, publishes nothing for 40 s, or reaches fewer nodes than another candidate for 10 s | It hands over to a node that is strictly better, if there is one. Training jobs continue. |
+
+## Details of version 0.5.0
+
+### From a row to an answer
+
+The controller issues a *tick* every 0.25 to 2 s while rows arrive, sooner if a query waits for one, and every 2 to 6 s while the cluster is idle.
+Each shard closes the tick, its rows become a [model](../docs/training.md), and the controller publishes a *view* of all models at that watermark.
+A gateway answers from a view that is at least as new as a majority of the coordinator showed after the query arrived.
+
+### Training states
+
+All tables share the watermark, so a tick waits for each table's delta until that table is `behind`.
+From then on, no tick waits for it.
+
+A delta of 500,000 values or more took over 5 to 7.5 s. For a smaller one, or in a cluster with one table, the limit is 20 s.
+
+A model was lost, could not be built or has an older format; the table has over twice the keys of both the default and the configured limit; or `recover-shard` ran.
+
+### Files and retention
+
+Model and plan files live in `models/` on two or three nodes, in different zones and hosts where possible. Each read verifies a file's checksum.
+
+With `retention`, a window spans at most an eighth of the retention period (or one tick), and leaves the view when its
+last row expires. Its rows, like those of a dropped table, are deleted one to two minutes later. An answer covers
+exactly the rows stamped after its `retained_since`, which is the start of 1970 until the first window leaves. An `as_of`
+covers the rows of its own answer, also for a minute after some of them have expired. After that minute, or once all have expired, it is refused.
+
+Rows also expire while a shard lags. After the shard returns, the table's answers can be `stale` until its models have lost those rows.
+No single wall clock ages rows: a jump adds no age, and the time across a reboot counts only if two hosts' clocks agreed before and after it.
+
+### Failures
+
+| Failure | Effect |
+|---|---|
+| A gateway is paused, or loads one table slowly | Publication waits for up to 2 s. The gateway loads the current view before it answers. |
+| Every copy of the manifest is lost during a controller change | A gateway sends its own copy. If none has one, every table is rebuilt from its rows, which needs all shards. Expired rows stay expired, and the others expire up to one retention period later. |
+| `recover-shard` | The models that span the shard are rebuilt from the rows that remain. This needs all shards. |
+
+### Limits
+
+- A gateway measures the 30 s by its own clocks and by etcd's, since a suspension can stop its own. A large forward step
+  of any of them makes answers `stale` for a second or two.
+- A corrupt copy of a model file is found when it is read, not before.
+- Ticks follow the median of up to seven hosts' wall clocks, and never go back. After the only clock, or most of them,
+  were ahead, the watermark stays ahead and advances at half speed until the clocks reach it. Rows still expire on time.
+- Each table with new rows adds about 6 ms to a tick on 3 nodes. Hundreds of such tables therefore delay visibility by seconds.

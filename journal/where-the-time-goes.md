@@ -109,7 +109,7 @@ up to 20.6 s to become visible, when the shards doubled to 940 and one tick took
 
 ### Method, and what went wrong
 
-[Tracing](../docs/benchmark-tools.md#where-the-time-goes) wraps the product's functions from outside. The comparisons of the last machines' speed and steal time
+[Tracing](benchmark-harness.md#where-the-time-goes) wraps the product's functions from outside. The comparisons of the last machines' speed and steal time
 are further joins of its tables. A traced call costs 16 µs on the development host, against 750 µs per call for closing a tick, and the writer used
 0.2% of the CPU. No run without tracing was made. py-spy sampled six processes for 135 s, one of them on the slow gateway host; that host's p99 was higher after it ended.
 

@@ -59,3 +59,24 @@ Three ways in which a repair never finished, or took a minute:
 The override's test also failed under load, and the test was wrong: it stopped the chosen replica when it had *applied*
 the rows, not fsynced them, and an override loses what that replica lacks. Delaying that replica's fsyncs by 0.3 s
 reproduced the failure. The test now waits for the fsync, and passes with that delay.
+
+## Details of version 0.5.0
+
+### The data directory
+
+| Path | Contents | If it is damaged |
+|---|---|---|
+| `lock` | Held by the running node | A second process is refused |
+| `identity.json` | Format version, cluster id, node id | Another node's, cluster's or later version's directory is refused |
+| `registration.json`, `owner.json`, `activation.json` | The node's last registration and start | The directory counts as [replaced](../docs/durability.md#replaced-machines) or old. Without `owner.json`, it opens no replica while etcd has no space. |
+| `wal/*.wal` | The write-ahead log that the node's replicas share | A torn tail is cut off. At corruption, that segment and later ones go to `wal/corrupt/`, and every replica is marked as damaged. |
+| `shards/N/store/` | The checkpoint: segments and a manifest | It moves to `shards/N/corrupt/` and is copied again, [once others have good copies](../docs/durability.md#damaged-files). A shard's only copy is never moved; the node exits with the error instead. |
+| `shards/N/replica.json` | The last override, whether the replica is known to have lost data, and a checksum | It counts as damaged |
+
+Every byte is checked against an XXH3 checksum before it is used, so a damaged replica fails instead of returning other rows, and the
+read moves to another replica. Each replica also verifies one whole file a minute. A `corrupt/` directory holds only the latest incident and may be deleted.
+
+#### Damaged files
+
+A replica that cannot read a file stops, hands over if it is the primary, and appears as `damaged_replica` in the status. It resumes if the file
+reads intact within 4 s. Otherwise it copies the store again, but only once the primary or all other voters report an undamaged copy.

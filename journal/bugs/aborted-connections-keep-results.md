@@ -7,4 +7,4 @@ result and the connection, which referenced the task. So each evicted result sta
 
 **Fix.** The task returns on cancellation. The gateway's peak in that test fell from 2,504 and 2,577 MiB to 1,104 and 1,208.
 
-**Left.** The PostgreSQL case of the test peaked at 2,655 MiB when it ran after the unfixed one, and was not measured alone.
+**The PostgreSQL protocol** has no such leak. Its case of the test peaked at 1,210 MiB alone, and at 2,655 MiB only when it ran after the unfixed one.
