@@ -42,13 +42,26 @@ With the read moved, all 16 outages of a second run were answered throughout, an
 In the fault test, which publishes several views and changes the catalog about once a second, **all six outages ended in refusals**, three of them
 after that fix. The promises held. Two of the three began within 0.2 s after a change to the catalog, and the third while a query waited for a tick.
 
+## Replaced witnesses
+
+The first design had three holes. `tests/views/test_witnesses.py` reproduced each with one witness that is replaced between two views.
+
+| Sequence | Effect on a gateway that is cut off | Fix |
+|---|---|---|
+| The holders change, then a user is dropped | The change reached only the new holders, and the old witnesses confirmed the old catalog. | After its commit, the writer reads the view's record, and has one of its witnesses copy the change. Normally one already has. A refused retry waits for that too. |
+| A user is dropped, then the holders change, and the gateway loads the next view but not the catalog | The new witnesses had never copied the change. | A record with new witnesses states the catalog's revision, and is written only if that is still current. |
+| Every witness is drained, then a view is published | **Promise 4 broke.** The drain waived the copy, and the draining nodes confirmed the old view. | They are called all the same, and only their failure is waived. A node that knows of its drain confirms nothing. |
+
+Only the first was known, by reasoning. None of the fixes uses a clock. Copying the catalog to new witnesses was rejected for the second, since a publication
+would then wait for their read of every key. The cost is two reads of etcd for each change of the catalog.
+
 ## What remains
 
 - One witness that is down ends the answers. So this helps if etcd alone fails, and not if its hosts take nodes with them.
 - A gateway refuses throughout an outage that began between a view's copy and its own confirmation, or before it loaded a change of the catalog.
   If gateways told a witness before they served a view, only served views would count, but every gateway would then need a node for each view.
-- The proof for the catalog needs a change to reach a witness of the last view. It fails if enough holders are replaced, and a change is made,
-  with no publication in between.
+- Draining every witness lets the controller continue without them. If they still run, cut off from both etcd and the controller, a gateway on
+  their side keeps its view and catalog for up to an hour. Without clocks, they cannot tell that from an outage of etcd.
 - The processes of a host do not share these reads. With thousands of gateway processes, the witnesses would be saturated. That was not measured.
 
 ## Details of version 0.5.0

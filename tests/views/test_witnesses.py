@@ -5,8 +5,11 @@ import time
 
 import pytest
 
+from draftmark.cluster.admin import set_draining
 from draftmark.concurrency.tasks import cancel_tasks
+from draftmark.controller.publisher import Publisher
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view, encode_view
+from draftmark.coordinator import copies
 from draftmark.coordinator.copies import COPY_VIEW
 from draftmark.coordinator.witnesses import READ_WITNESS, WITNESS_LEASE_S
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -14,6 +17,7 @@ from draftmark.gateway import catalog
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.view_cache import ViewCache
+from draftmark.rpc import RpcClient
 from draftmark.sql.parsing.statements import CreateUser, DropUser
 from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
 
@@ -165,12 +169,12 @@ def test_view_is_not_copied_after_an_outage_that_began_after_its_tick(tmp_path, 
 def test_view_is_copied_to_a_witness_of_the_previous_one(tmp_path, monkeypatch):
     async def scenario(cluster):
         await stop_publishing(cluster, cluster.views, monkeypatch)
-        record, copies = await read_record(cluster), cluster.context.copies
+        record, client = await read_record(cluster), cluster.context.copies
         node_id = next(each for each in cluster.node_ids if each != cluster.context.topology.controller.node_id)
         await cluster.stop_nodes(node_id)
-        await copies.copy_view(encode_view(record), 0, set, cluster.node_ids)
+        await client.copy_view(encode_view(record), 0, set, cluster.node_ids)
         with pytest.raises(DraftmarkError, match=f"needs one of {node_id}; start one, or drain all"):
-            await copies.copy_view(encode_view(record), 0, set, [node_id])
+            await client.copy_view(encode_view(record), 0, set, [node_id])
 
     run_scenario(tmp_path, scenario)
 
@@ -220,3 +224,122 @@ def test_gateway_whose_majority_never_shows_a_view_has_nodes_confirm_it(tmp_path
             assert (await views.acquire_view(0, TIMEOUT_S)).tick >= tick
 
     run_scenario(tmp_path, scenario)
+
+
+class WitnessReplacement:
+    """Makes node-0 the only witness, then node-1 the only holder, with no publication in between."""
+
+    def __init__(self, cluster, monkeypatch):
+        self._cluster, self._holder_id = cluster, "node-0"
+        self.may_publish, self._is_suspended = asyncio.Event(), asyncio.Event()
+        self.may_publish.set()
+        publish_view = Publisher._publish_view
+
+        async def publish_when_allowed(*arguments):
+            if not self.may_publish.is_set():
+                self._is_suspended.set()
+            await self.may_publish.wait()
+            await publish_view(*arguments)
+
+        def rank_holders(topology):
+            node_id = "node-1" if topology.nodes["node-0"].is_draining else self._holder_id
+            return {node_id: node_id}
+
+        monkeypatch.setattr(Publisher, "_publish_view", publish_when_allowed)
+        monkeypatch.setattr(copies, "_rank_holders", rank_holders)
+
+    async def suspend_publication(self, views):
+        await self._cluster.views.acquire_current_view(TIMEOUT_S)
+        self._is_suspended.clear()
+        self.may_publish.clear()
+        await self._is_suspended.wait()
+        await views.acquire_view(0, TIMEOUT_S)
+
+    async def replace_holder(self, is_drained):
+        if is_drained:
+            await set_draining(self._cluster.context, "node-0", True)
+            await self._cluster.context.topology.refresh()
+        else:  # As when added nodes precede it in the ranking.
+            self._holder_id = "node-1"
+
+
+async def create_catalogs(cluster, coordinator, views):
+    writer, reader = Catalog(cluster.context.coordinator, "token"), Catalog(coordinator, "t", None, views.witnesses)
+    await change_catalog(writer, CreateUser("ann", "correct horse"), TIMEOUT_S)
+    await reader.refresh(TIMEOUT_S)
+    return writer, reader
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_revocation_reaches_the_witnesses_after_they_were_replaced_as_holders(
+    tmp_path, monkeypatch, is_drained, is_retried
+):
+    async def scenario(cluster):
+        coordinator, views = await start_gateway(cluster)
+        replacement = WitnessReplacement(cluster, monkeypatch)
+        writer, reader = await create_catalogs(cluster, coordinator, views)
+        await replacement.suspend_publication(views)
+        assert await has_lease(views) and reader.has_read_lease()
+        await replacement.replace_holder(is_drained)
+        if is_retried:  # The first writer has failed between its commit and the copies.
+            await change_catalog(Catalog(cluster.coordinator, "token"), DropUser("ann"), TIMEOUT_S)
+            with pytest.raises(DraftmarkError, match="does not exist"):
+                await change_catalog(writer, DropUser("ann"), TIMEOUT_S)
+        else:
+            await change_catalog(writer, DropUser("ann"), TIMEOUT_S)
+        await has_lease(views)
+        assert "ann" in reader.users and not reader.has_read_lease()
+
+    monkeypatch.setattr(copies, "REFRESH_INTERVAL_S", 3600)
+    run_scenario(tmp_path, scenario, node_count=4)
+
+
+def test_view_with_new_witnesses_does_not_confirm_a_catalog_from_before_a_revocation(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        coordinator, views = await start_gateway(cluster)
+        replacement = WitnessReplacement(cluster, monkeypatch)
+        writer, reader = await create_catalogs(cluster, coordinator, views)
+        await replacement.suspend_publication(views)
+        await change_catalog(writer, DropUser("ann"), TIMEOUT_S)
+        await replacement.replace_holder(is_drained=False)
+        replacement.may_publish.set()
+        await replacement.suspend_publication(views)
+        assert views.witnesses.view.witness_ids == ("node-1",)
+        await wait_until(lambda: has_lease(views))
+        assert "ann" in reader.users and not reader.has_read_lease()
+
+    monkeypatch.setattr(copies, "REFRESH_INTERVAL_S", 3600)
+    run_scenario(tmp_path, scenario, node_count=4)
+
+
+@pytest.mark.parametrize("replacement_cause", ["ranking", "unseen drain", "drain behind a cut link"])
+def test_replaced_witnesses_never_confirm_a_replaced_view(tmp_path, monkeypatch, replacement_cause):
+    async def call_across_cut(client, address, method, *arguments, **options):
+        if method is COPY_VIEW and address in cut_addresses:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the link is cut")
+        return await call(client, address, method, *arguments, **options)
+
+    async def block_confirmation(revision):
+        await asyncio.Future()
+
+    async def scenario(cluster):
+        coordinator, views = await start_gateway(cluster)
+        replacement = WitnessReplacement(cluster, monkeypatch)
+        await replacement.suspend_publication(views)
+        assert await has_lease(views)
+        monkeypatch.setattr(views.witnesses, "confirm_through_nodes", block_confirmation)
+        coordinator.is_cut = True
+        await replacement.replace_holder(is_drained=replacement_cause != "ranking")
+        if replacement_cause == "unseen drain":
+            monkeypatch.setattr("draftmark.node.coordinator_copy.is_retired", lambda *_: False)
+        elif replacement_cause == "drain behind a cut link":
+            cut_addresses.add(cluster.context.topology.nodes["node-0"].address)
+        replacement.may_publish.set()
+        assert (await cluster.views.acquire_current_view(TIMEOUT_S)).tick > views.latest_view.tick
+        with pytest.raises(DraftmarkError, match="majority of the coordinator"):
+            await views.acquire_view(0, TIMEOUT_S)
+
+    call, cut_addresses = RpcClient.call, set()
+    monkeypatch.setattr(RpcClient, "call", call_across_cut)
+    run_scenario(tmp_path, scenario, node_count=4)

@@ -43,7 +43,7 @@ from draftmark.controller.view import (
 )
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
-from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
+from draftmark.coordinator.records import CATALOG_VERSION_KEY, TICK_KEY, decode_record, encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.process.stage_timer import StageTimer
 from draftmark.replication.client import ShardClient
@@ -195,7 +195,15 @@ class Publisher:
         self._revisions[VIEW_KEY] = entry.revision if entry else 0
 
     async def _write_view_record(self, record: ViewRecord) -> None:
-        await self._write_key(VIEW_KEY, encode_view(record), {})
+        """Add the witnesses. New ones may lack changes of the catalog, so the record then states the last of those."""
+        previous, witness_ids, expected = self._view_record, self._context.copies.list_holders(), {}
+        if previous and previous.witness_ids == witness_ids:
+            revision = previous.catalog_revision
+        else:
+            entry = await self._context.coordinator.read_entry(CATALOG_VERSION_KEY)
+            revision = expected[CATALOG_VERSION_KEY] = entry.revision if entry else 0
+        record = msgspec.structs.replace(record, witness_ids=witness_ids, catalog_revision=revision)
+        await self._write_key(VIEW_KEY, encode_view(record), {}, expected)
         self._view_record = record
 
     async def _accept_manifest(self, content: bytes) -> Empty:
@@ -391,7 +399,6 @@ class Publisher:
         record = ViewRecord(tick, staged[1])
         await self._copy_view(encode_view(record), tick, manifest)
         self._copied = staged
-        record = msgspec.structs.replace(record, witness_ids=self._context.copies.list_holders())
         await self._write_view_record(record)
         self._published, self._published_tick = staged, tick
         timer.log_stages("commit")
@@ -426,11 +433,15 @@ class Publisher:
             except DraftmarkError as error:  # The next term continues from the published view.
                 raise Resignation(f"tick {tick} cannot be published: {error}") from None
 
-    async def _write_key(self, key: str, value: bytes, other_writes: Mapping[str, bytes]) -> None:
+    async def _write_key(
+        self, key: str, value: bytes, other_writes: Mapping[str, bytes], other_expected: Mapping[str, int] | None = None
+    ) -> None:
         """Compare and swap, so that a write whose outcome was unknown cannot overwrite a later one."""
-        revision = await self._term.commit_transaction({key: self._revisions.pop(key)}, {key: value, **other_writes})
-        if revision is None:
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"key {key!r} changed, or this node lost the election")
+        expected = {key: self._revisions.pop(key), **(other_expected or {})}
+        if (revision := await self._term.commit_transaction(expected, {key: value, **other_writes})) is None:
+            raise DraftmarkError(
+                ErrorCode.UNAVAILABLE, f"one of {list(expected)} changed, or this node lost the election"
+            )
         self._revisions[key] = revision
 
     def _list_files(self) -> list[FileReference]:

@@ -369,6 +369,7 @@ class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     tick: int  # The watermark. It increases with every publication.
     manifest: FileReference
     witness_ids: tuple[str, ...] = ()  # Of nodes; see coordinator/witnesses.py.
+    catalog_revision: int = 0  # Of CATALOG_VERSION_KEY, when these nodes became the witnesses.
 
 
 def join_ranges(models: Sequence[ModelRecord]) -> RowRange:

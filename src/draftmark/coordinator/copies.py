@@ -12,8 +12,9 @@ from typing import Literal
 
 from draftmark.concurrency.tasks import cancel_tasks, wait_for_first_success, wait_for_result
 from draftmark.coordinator.base import Coordinator, VersionedValue
-from draftmark.coordinator.records import VOLATILE_KEYS, NodeRecord
+from draftmark.coordinator.records import CATALOG_VERSION_KEY, VIEW_KEY, VOLATILE_KEYS, NodeRecord
 from draftmark.coordinator.topology import Topology
+from draftmark.coordinator.witnesses import WitnessRecord, decode_witness_record, is_retired
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
 from draftmark.rpc.method import RequestT, ResponseT
@@ -92,11 +93,19 @@ class CopyClient:
         self._topology = topology
         self._rpc_client = rpc_client
         self._copied_revision = 0
+        self._node_revisions: dict[str, int] = {}  # Each node's copy has reached at least this revision.
 
     async def wait_for_copies(self, revision: int) -> None:
         """Return once every write up to `revision` would survive the loss of the coordinator."""
         if revision > self._copied_revision:
             await self._update_copies(revision)
+
+    async def wait_for_witness(self, catalog_revision: int, record: WitnessRecord) -> None:
+        """Return once the view of `record`, which was read after that revision, can confirm no earlier catalog."""
+        revisions = (self._node_revisions.get(node_id, 0) for node_id in record.witness_ids)
+        if catalog_revision > max([record.catalog_revision, *revisions]):
+            await self._topology.refresh()
+            await self._call_witnesses(UPDATE_COPY, (self._incarnation, catalog_revision), record.witness_ids)
 
     async def refresh_copies(self) -> None:
         """Like `wait_for_copies`, for every write committed before this call."""
@@ -179,28 +188,30 @@ class CopyClient:
         if _count_reachable_domains(holders, get_unreachable_ids()) >= compute_copy_count(holders):
             await self.wait_for_copies(revision)
         stored = await self._call_nodes(COPY_VIEW, (self._incarnation, view), get_unreachable_ids)
-        if not stored or not {*holders, *_rank_holders(self._topology)}.issubset(witness_ids):
-            await self._copy_to_witness(view, witness_ids)
+        if all(node_id not in witness_ids for node_id, _ in stored.values()):
+            await self._call_witnesses(COPY_VIEW, (self._incarnation, view), witness_ids)
         if len(stored) >= compute_copy_count(holders):
             return set()
         domains = assign_failure_domains(self._topology.nodes.values())
         return {node_id for node_id, domain in domains.items() if domain not in stored}
 
-    async def _copy_to_witness(self, view: bytes, witness_ids: Collection[str]) -> None:
-        """Draining every witness waives the copy."""
-        nodes = [node for node in map(self._topology.nodes.get, witness_ids) if node and not node.is_draining]
-        request = (self._incarnation, view)
+    async def _call_witnesses(
+        self, method: Method[RequestT, ResponseT], request: RequestT, witness_ids: Collection[str]
+    ) -> None:
+        """Return once one has answered, or all have failed and are retired. One that runs may not know that yet."""
+        nodes = filter(None, map(self._topology.nodes.get, witness_ids))
         try:
-            if nodes:
-                await wait_for_first_success(
-                    self._rpc_client.call(node.address, COPY_VIEW, request, _TIMEOUT_S) for node in nodes
-                )
+            await wait_for_first_success(
+                self._rpc_client.call(node.address, method, request, _TIMEOUT_S) for node in nodes
+            )
         except DraftmarkError as error:
-            message = f"the next view needs one of {', '.join(node.node_id for node in nodes)}; start one, or drain all"
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}: {error}") from None
+            if node_ids := [node_id for node_id in witness_ids if not is_retired(self._topology, node_id)]:
+                message = f"the next view or catalog needs one of {', '.join(node_ids)}; start one, or drain all"
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}: {error}") from None
 
     async def _update_copies(self, min_revision: int) -> None:
-        revisions = await self._call_nodes(UPDATE_COPY, (self._incarnation, min_revision))
+        revisions = dict((await self._call_nodes(UPDATE_COPY, (self._incarnation, min_revision))).values())
+        self._node_revisions |= revisions
         self._copied_revision = max(self._copied_revision, min(revisions.values(), default=0))
 
     async def _call_nodes(
@@ -208,29 +219,32 @@ class CopyClient:
         method: Method[RequestT, ResponseT],
         request: RequestT,
         get_unreachable_ids: Callable[[], set[str]] = set,
-    ) -> dict[str, ResponseT]:
-        """Call one node more than required, and another after each failure and each _HEDGE_AFTER_S."""
+    ) -> dict[str, tuple[str, ResponseT]]:
+        """Return a node's id and its response by failure domain.
+
+        Call one node more than required, and another after each failure and each _HEDGE_AFTER_S.
+        """
         domains, unreachable_ids = _rank_holders(self._topology), get_unreachable_ids()
         copy_count = compute_copy_count(domains)
         unused_nodes = [self._topology.nodes[node_id] for node_id in domains if node_id not in unreachable_ids]
         pending: dict[asyncio.Task[ResponseT], str] = {}
-        responses: dict[str, ResponseT] = {}  # By failure domain.
+        responses: dict[str, tuple[str, ResponseT]] = {}
         call_count, deadline_s, reason = copy_count + 1, time.monotonic() + _TIMEOUT_S, "timeout"
         try:
             while len(responses) < min(copy_count, _count_reachable_domains(domains, get_unreachable_ids())):
                 while unused_nodes and len(responses) + len(pending) < call_count:
                     if domains[(node := unused_nodes.pop(0)).node_id] not in responses:
                         call = self._rpc_client.call(node.address, method, request, _TIMEOUT_S)
-                        pending[asyncio.create_task(call)] = domains[node.node_id]
+                        pending[asyncio.create_task(call)] = node.node_id
                 if not pending or time.monotonic() > deadline_s:
                     message = f"only {len(responses)} of {copy_count} required nodes copied the coordinator's records"
                     raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}: {reason}")
                 done, _ = await asyncio.wait(pending, timeout=_HEDGE_AFTER_S, return_when=asyncio.FIRST_COMPLETED)
                 call_count += not done
                 for task in done:
-                    domain = pending.pop(task)
+                    node_id = pending.pop(task)
                     try:
-                        responses[domain] = task.result()
+                        responses[domains[node_id]] = node_id, task.result()
                     except DraftmarkError as error:
                         reason = error.message
         finally:
@@ -242,6 +256,7 @@ class CopiedCoordinator:
     """A gateway's client. A write, or the read of a key, returns only once it would survive the coordinator's loss.
 
     Reads wait because the writer may have failed between its commit and the copy. Only VOLATILE_KEYS are exempt.
+    CATALOG_VERSION_KEY also waits for a witness of the published view.
     """
 
     def __init__(self, coordinator: Coordinator, copies: CopyClient) -> None:
@@ -254,14 +269,19 @@ class CopiedCoordinator:
     async def read_entry(self, key: str) -> VersionedValue | None:
         entry = await self._coordinator.read_entry(key)
         if entry is not None and key not in VOLATILE_KEYS:
-            await self._copies.wait_for_copies(entry.revision)
+            await self._wait_for_copies([key], entry.revision)
         return entry
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         revision = await self._coordinator.commit_transaction(expected, writes)
         if revision is not None and writes.keys() - VOLATILE_KEYS:
             try:
-                await self._copies.wait_for_copies(revision)
+                await self._wait_for_copies(writes, revision)
             except DraftmarkError as error:
                 raise DraftmarkError(error.code, f"the change took effect, but {error}") from None
         return revision
+
+    async def _wait_for_copies(self, keys: Collection[str], revision: int) -> None:
+        await self._copies.wait_for_copies(revision)
+        if CATALOG_VERSION_KEY in keys and (view := await self._coordinator.read_entry(VIEW_KEY)):
+            await self._copies.wait_for_witness(revision, decode_witness_record(view.value))

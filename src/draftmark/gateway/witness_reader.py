@@ -76,7 +76,8 @@ class WitnessReader:
         if max(state.tick for state in states) > view.tick:
             self._outdated_tick = view.tick  # More reads would only delay the next views.
             return False
-        self.catalog_revision = max(self.catalog_revision, *(state.catalog_revision for state in states))
+        revisions = (state.catalog_revision for state in states)
+        self.catalog_revision = max(self.catalog_revision, view.catalog_revision, *revisions)
         self._confirmed_at = sent_at
         return True
 

@@ -39,7 +39,7 @@ from draftmark.coordinator.records import (
     get_shard_key,
 )
 from draftmark.coordinator.topology import Topology
-from draftmark.coordinator.witnesses import CONFIRM_VIEW, READ_WITNESS, WITNESS_LEASE_S, WitnessState
+from draftmark.coordinator.witnesses import CONFIRM_VIEW, READ_WITNESS, WITNESS_LEASE_S, WitnessState, is_retired
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.registration import is_directory_current
@@ -325,6 +325,8 @@ async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterato
 
     async def read_witness(request: tuple[bytes, int]) -> WitnessState:
         require_incarnation(context.coordinator, request[0])
+        if is_retired(context.topology, context.process_name):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "a draining node confirms no view")
         catalog_revision = max(catalog.revision, service.get_revision(CATALOG_VERSION_KEY))
         return WitnessState(context.process_name, view_file.grant_lease(request[1]), catalog_revision)
 
