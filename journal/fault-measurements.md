@@ -95,8 +95,8 @@ While one machine fails, the figures leave out requests through its own gateways
 | 1913 | aa5e568b | 59 million | **Failed** `progress`, and no safety rule. Coverage was 99.2% or more. |
 
 Seed 1913 shared its host with the test suite, and was not repeated. From 8 to 16 s after `pause-two-nodes` ended, 16 answers for the table with a retention were
-`stale`, on all gateways. The next scenario had begun, and allows none. That matches [the known delay](bugs/retention-waits-for-lagging-shard.md) of a returned
-shard's expired rows; the logs were not examined for another cause.
+`stale`, on all gateways. The next scenario had begun, and allows none. The cause was [the removal](bugs/retention-waits-for-lagging-shard.md) of a returned
+shard's expired rows, which is fixed.
 
 Seed 1911 **failed** `progress` at c292406 under two one-way cuts, when the nodes were [short of CPU](bugs/slow-ticks.md#the-run-of-seed-1911-at-c292406).
 A run of nine scenarios with seed 2117 **failed** `retention`: a returned shard's rows [expired 2.5 s late](bugs/retention-waits-for-lagging-shard.md).

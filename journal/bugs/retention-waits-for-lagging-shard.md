@@ -38,8 +38,23 @@ They are now in the clock record, which is written with the tick, and are thinne
 with full disks could then not publish. During an outage, that record of a few kilobytes is written once a second.
 `test_rows_on_a_lagging_shard_expire_on_time_without_later_rows_on_others` shows both cases.
 
-**Open.** A returned shard's old rows leave only once their model is retrained. When the fault test paused every process for 12 s just after a return, the
-next watermark still had rows of 29 s under a retention of 20 s, and the one 2.5 s later did not. Dropping the model at once would refuse the table's model queries
-meanwhile. `test_expired_rows_of_a_returned_shard_leave_at_the_next_tick` is expected to fail.
+**Alignment replaces `plan_expiry`.** That began to remove a returned shard's old rows only once they were due, and again for each eighth of the retention. The table was
+`stale` until each removal ended. The full fault test of seed 1913 failed on this: its history has four stale watermarks, 7.9, 10.3, 13.1 and 15.7 s after
+`pause-two-nodes` ended, each followed by a complete one with a later `retained_since`. No job was slow. One tick is the least that counting the rows takes.
+With seed 2117, every process was paused just after a return, and the next watermark had rows of 29 s under a retention of 20 s.
+
+The root cause is that the delta of the return spans the whole outage. Now the controller moves its old rows to the models of their own ticks as soon as the
+shard is back (`controller/alignment.py`). One successor fits again the models that gain or lose rows; the others keep their files. A shard without a quorum
+has rows only at the start of its outage, so that is usually two small models or none. Afterwards the rows expire like any others, with no job.
+
+| Option | Verdict |
+|---|---|
+| Drop the model when it is due | Model queries are refused until it is rebuilt. |
+| Label `stale` only after some seconds | Hides the delay, which grows with the window. |
+| Prepare each removal ahead of its time | Up to eight successors in sequence, each with a deadline. |
+| Build one delta for each eighth in the tick of the return | No stale answer at all, but ranges are ordered by their ticks everywhere, and these would all have the same one. |
+| **Align once, at the return** | Chosen. Rows that become due in the two or three ticks that it takes still make answers `stale`. |
+
+`test_expired_rows_of_a_returned_shard_leave_at_the_next_tick` blocks all training after the alignment. `tests/views/test_alignment.py` checks 600 random histories.
 
 In the independent test's outages of two of five nodes, no row left early, and no `as_of` gave other rows than its answer.

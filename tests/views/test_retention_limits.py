@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.catalog.ticks import parse_watermark
-from draftmark.controller import deltas, publisher, retention, table_updater, training
+from draftmark.controller import clock, deltas, publisher, retention, table_updater, training
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord
 from draftmark.controller.model_messages import BuildWindow
 from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
@@ -24,7 +24,7 @@ from draftmark.ingest.writer import BatchWriter
 from draftmark.node.scan_service import SCAN_SHARD, ScanRequest
 from draftmark.replication.client import ShardClient
 from draftmark.storage.shard_state import ShardState
-from tests.views.harness import COUNT_ALL, TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
+from tests.views.harness import COUNT_ALL, TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_row_count, wait_until
 from tests.views.test_successors import open_sql_runner
 
 HOUR_US = 3600 * 10**6
@@ -142,7 +142,7 @@ def test_answers_are_stale_while_they_count_expired_rows_of_a_returned_shard(tmp
         await acquire_view()
         await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
         await advance_clocks(cluster, monkeypatch, 24)
-        is_planning, may_plan = suspend_calls(monkeypatch, table_updater, "plan_expiry")
+        is_planning, may_plan = suspend_calls(monkeypatch, table_updater, "plan_alignment")
         cut_shard_ids.clear()
         await advance_clocks(cluster, monkeypatch, 0)
         await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
@@ -416,12 +416,44 @@ def test_view_keeps_the_expiries_of_the_grace_period_and_one_more():
     assert table.expiries == tuple(Expiry(time_s * 10**6, time_s - 10) for time_s in range(940, 1001, 10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they leave only once their model is retrained")
-def test_expired_rows_of_a_returned_shard_leave_at_the_next_tick():
-    rows = RowRange(Cut(900, {0: 10}), Cut(910), 5)
-    table = TableView((ModelRecord(RowRange(Cut(10), Cut(500, {0: 10}), 5), ModelKind.DELTA, None),))
-    table = replace(table, models=(*table.models, ModelRecord(rows, ModelKind.DELTA, None)))
-    assert table.drop_models(600, Cut(1000)).retained_tick == 500
+@pytest.mark.parametrize("has_rows_on_others", [False, True])
+def test_expired_rows_of_a_returned_shard_leave_at_the_next_tick(tmp_path, monkeypatch, has_rows_on_others):
+    async def scenario(cluster):
+        async def close_reachable_shard(collector, shard_id, *arguments):
+            is_cut = is_lagging and (shard_id == 0 or not has_rows_on_others)
+            return None if is_cut else await close_shard(collector, shard_id, *arguments)
+
+        async def acquire_view():
+            return await cluster.views.acquire_view(await cluster.views.read_acknowledged_tick(), 60, schema.table_id)
+
+        async def is_aligned():
+            manifest = await cluster.read_manifest()
+            return not manifest.lagging_shards and not manifest.tables[schema.table_id].has_late_rows()
+
+        is_lagging, close_shard = False, deltas.DeltaCollector._close_shard
+        monkeypatch.setattr(deltas.DeltaCollector, "_close_shard", close_reachable_shard)
+        schema = await cluster.create_table(retention_us=30 * HOUR_US)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
+        for outbox in map(cluster._writer._dispatcher.get_outbox, (await acquire_view()).shard_ids):
+            monkeypatch.setattr(outbox, "_get_issued_tick", lambda: cluster.views.issued_tick)
+        is_lagging = True
+        for _ in range(3):
+            await advance_clocks(cluster, monkeypatch, 6)
+            await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
+            await asyncio.sleep(clock._MIN_LAG_TICK_INTERVAL_US / 1e6)
+            await advance_clocks(cluster, monkeypatch, 0)
+        await advance_clocks(cluster, monkeypatch, 6)
+        is_lagging = False
+        await wait_until(is_aligned)
+        suspend_calls(monkeypatch, table_updater, "plan_alignment")
+        suspend_calls(monkeypatch, training, "build_remote_model")
+        for hour_count, row_count in ((0, 4000), (11, 3000), (6, 2000), (6, 1000), (6, 0)):
+            await advance_clocks(cluster, monkeypatch, hour_count)
+            view = await acquire_view()
+            assert (view.status, view.count_rows(schema)) == ("complete", row_count)
+            assert count_modelled_rows(view, schema) == row_count
+
+    run_scenario(tmp_path, scenario)
 
 
 def test_rows_age_from_the_end_of_the_delay_of_their_tick(tmp_path, monkeypatch):

@@ -109,13 +109,3 @@ async def plan_row_change(
     counted = [(rows, [replace(part, row_count=next(row_counts)) for part in parts]) for rows, parts in splits]
     replacements = [(rows, parts) for rows, parts in counted if parts != [rows]]
     return RowChange(deletions, schema.retention_us, replacements, split_ticks, max_span_us)
-
-
-async def plan_expiry(context: ProcessContext, schema: TableSchema, table: TableView, tick: int) -> RowChange:
-    """Return the change that drops the rows through `tick`, also those that a lagging shard added to later models."""
-    obsolete = [model.rows for model in table.models if model.rows.start.min_tick < tick < model.rows.end.tick]
-    schemas = {schema.table_id: table.get_model_schema(schema)}
-    ranges = [(schema.table_id, rows.trim_start(tick)) for rows in obsolete]
-    row_counts = await count_rows(context, schemas, ranges, list(context.topology.shards))
-    replacements = [(rows, [replace(rows, row_count=count)]) for rows, count in zip(obsolete, row_counts, strict=True)]
-    return RowChange(table.deletions, table.retention_us, replacements, [], math.inf, tick)

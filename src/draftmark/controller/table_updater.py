@@ -3,6 +3,7 @@
 New group columns or learned controls, a coarsening, a deletion and a shorter retention each make models obsolete. The
 view then gets a *successor*: a copy under the new definition, in which those models have no file. Both receive every
 delta and are trained separately. Gateways answer from the view until its successor is complete, and replaces it.
+So does the return of a shard to a table with a retention (see `alignment`).
 A successor that would keep expired rows in the view after a shard's outage is discarded, and starts again.
 """
 
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 from draftmark.catalog.replaced_rows import is_replaced_table
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import cancel_tasks
+from draftmark.controller.alignment import Alignment, plan_alignment
 from draftmark.controller.clock import LAG_TICKS_PER_AGE, ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.folding import FoldPlanner, list_divided_ranges, plan_division
@@ -30,7 +32,7 @@ from draftmark.controller.learning import ControlLearner
 from draftmark.controller.missing_models import MissingModelInspector
 from draftmark.controller.model_budget import compute_table_limits
 from draftmark.controller.model_messages import ControlDemand
-from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_expiry, plan_row_change
+from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_row_change
 from draftmark.controller.training import Trainer
 from draftmark.controller.training_policy import MAX_EXACT_ROW_COUNT, WINDOWS_PER_RETENTION
 from draftmark.controller.view import Coarsening, Cut, ModelKind, ModelRecord, TableView, ViewManifest
@@ -99,6 +101,10 @@ def _get_step_us(schema: TableSchema) -> int:
     return max(retention_us // WINDOWS_PER_RETENTION - retention_us // LAG_TICKS_PER_AGE, 1)
 
 
+def _needs_alignment(schema: TableSchema, table: TableView) -> bool:
+    return schema.retention_us is not None and not is_replaced_table(schema.table_id) and table.has_late_rows()
+
+
 def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None, tuple[str, ...]]:
     return table.group_columns, table.coarsening, table.generated_columns
 
@@ -140,7 +146,7 @@ class TableUpdater:
         self._inspector = MissingModelInspector(context, expedite_tick)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._budget_coarsenings: dict[str, Coarsening | None] = {}  # By table id, for the next tick.
-        self._row_changes: dict[str, asyncio.Task[RowChange | None]] = {}  # By table id.
+        self._row_changes: dict[str, asyncio.Task[RowChange | Alignment | None]] = {}  # By table id.
         self._row_change_errors: dict[str, str] = {}
 
     async def close(self) -> None:
@@ -235,7 +241,7 @@ class TableUpdater:
         # Only a successor can drop these rows, and it must not wait for the retraining of all others.
         has_overdue_rows = not cut.lagging_ticks and self._served.find_overdue_tick(schema, expired, cut) > 0
         is_removing = has_overdue_rows or schema.deletion_count > table.deletions.count
-        is_removing |= has_shorter_retention(schema, table)
+        is_removing |= has_shorter_retention(schema, table) or _needs_alignment(schema, table)
         # A returning shard counts its rows once for both versions, so their retained ticks must not pass it.
         successor = table.successor and self._successors.advance_view(
             schema, table.successor, successor_job, cut, cut.min_tick
@@ -276,6 +282,8 @@ class TableUpdater:
         if task is None and schema.retention_us != table.retention_us and not has_shorter_retention(schema, table):
             return replace(table, retention_us=schema.retention_us)
         if task and task.done() and (change := self._row_changes.pop(schema.table_id).result()):
+            if isinstance(change, Alignment):
+                return table if cut.lagging_ticks or change.is_outdated(table) else change.apply_to(table)
             is_early = change.retained_tick > max(self._served.compute_expiry_tick(schema, cut), 0)
             return table if is_early or change.is_outdated(table, self._clock.record) else change.apply_to(table)
         return table
@@ -312,6 +320,7 @@ class TableUpdater:
         """Return None if `revised` has the definition of `table` again."""
         fields = ("group_columns", "generated_columns", "coarsening", "deletions", "retention_us", "retained_tick")
         is_equal = all(getattr(table, name) == getattr(revised, name) for name in fields)
+        is_equal &= table.has_late_rows() == revised.has_late_rows()
         if is_equal and table.list_controls() == revised.list_controls():
             return None
         return replace(revised, upcoming_models=(), jobs=(), is_behind=False, training_error=None)
@@ -350,18 +359,18 @@ class TableUpdater:
             is_needed |= self._folds.is_fold_due(schema, table, cut.tick) or bool(list_divided_ranges(schema, table))
         is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
         is_blocked = is_blocked or self._served.trainer.has_turn(schema.table_id)
-        is_changing = is_needed or table.successor
-        overdue_tick = 0 if is_changing else self._served.find_overdue_tick(schema, table, cut)
-        if (is_needed or overdue_tick) and not is_blocked:
-            planning = self._plan_row_change(schema, newest, cut.tick, overdue_tick)
+        is_aligning = not (is_needed or table.successor) and _needs_alignment(schema, table)
+        if (is_needed or is_aligning) and not is_blocked:
+            planning = self._plan_row_change(schema, newest, cut.tick, is_aligning)
             self._row_changes[schema.table_id] = asyncio.create_task(planning)
 
     async def _plan_row_change(
-        self, schema: TableSchema, table: TableView, tick: int, overdue_tick: int
-    ) -> RowChange | None:
+        self, schema: TableSchema, table: TableView, tick: int, is_aligning: bool
+    ) -> RowChange | Alignment | None:
+        change: RowChange | Alignment
         try:
-            if overdue_tick:
-                change = await plan_expiry(self._context, schema, table, overdue_tick)
+            if is_aligning:
+                change = await plan_alignment(self._context, schema, table, self._clock.record, _get_step_us(schema))
             elif is_replaced_table(schema.table_id):
                 change = await plan_division(self._context, schema, table)
             else:

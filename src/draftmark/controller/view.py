@@ -178,7 +178,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
     coarsening: Coarsening | None = None
     is_behind: bool = False  # A delta is still being built, so gateways refuse inserts.
-    has_overdue_rows: bool = False  # Expired rows of a returned shard, which leave once their models are retrained.
+    has_overdue_rows: bool = False  # Expired rows of a returned shard, which leave once its rows are aligned.
     training_error: str | None = None  # Of a job that keeps failing.
     # The options under which `models` were built. If `group_columns` is None, they are those of the catalog.
     group_columns: tuple[str, ...] | None = None
@@ -319,6 +319,11 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
         if is_due and all(model.rows.oldest_tick >= lag_tick for model in self.models):
             return msgspec.structs.replace(self, retained_tick=lag_tick)
         return self
+
+    def has_late_rows(self) -> bool:
+        """Return whether a returned shard may have rows in a model that are older than its start. See `alignment`."""
+        ranges = (model.rows for model in self.models if model.rows.start.lagging_ticks)
+        return any(max(rows.oldest_tick, self.retained_tick) < rows.start.tick for rows in ranges)
 
     def find_overdue_tick(self, expiry_tick: int, lag_tick: int, step_us: int) -> int:
         """Return the last tick with expired rows that `drop_models` had to keep, or 0.
