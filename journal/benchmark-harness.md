@@ -78,7 +78,7 @@ Leaves win except with three filters (104 cells), where the compressed sample ha
 
 At 40,000 rows a shard, noise still hides much of the shared misfit, so this understates the failure.
 
-## Benchmark tools: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/benchmark-tools.md).
 
@@ -258,8 +258,6 @@ They take the same data set options.
 | `paused_replica` | Exact queries while each node is paused in turn, against the same queries without a pause |
 | `scatter` | One process per shard that answers from its own model over RPC |
 | `merging` | Per-shard intervals merged by summing variances, on 500 shards |
-
-## Details of version 0.5.0
 
 ### Data sets
 

@@ -39,7 +39,7 @@ Three local nodes of 147 MB, doubled under a small load, were within 19% after 2
 Swapping two primaries fixed it. Trying that for each node without a follower swap also moved primaries that a later round
 of followers would have spared, so it now waits until the whole cluster has no other move.
 
-## Zones and balancing: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/operations.md#zones-and-balancing).
 
@@ -55,8 +55,6 @@ cluster doubles. Over 8 nodes on a single host keep one shard each.
 
 Rows stored before the second shards, such as those of version 0.2.0, stay in three replicas per node. Doubling leaves them
 33% below or above the mean, and later rows even that out. Disks of different sizes get equal bytes.
-
-## Details of version 0.5.0
 
 ### Zones and balancing
 

@@ -70,7 +70,7 @@ A dropped user, a revoked grant, a dropped table and deleted rows stayed gone.
   their durability rests on SQLite's `synchronous = FULL`. The run also showed that an emptied copy counted as an intact node without one; it no longer does.
 - `cluster up` crashed when a node's directory was a file, because the new check for lost data read it first.
 
-## Rebuilding the coordinator: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/coordinator-recovery.md).
 
@@ -105,8 +105,6 @@ tick. The controller continues from the newest view, but gateways only see the n
 Each process is bound to one *incarnation* of the coordinator's data. It neither reads from nor writes to an empty or rebuilt
 coordinator. A server restarts when it meets one, and a command fails. Rows are deleted only for a `DROP TABLE` that has left a tombstone, never because a
 table's record is absent.
-
-## Details of version 0.5.0
 
 ### Steps
 

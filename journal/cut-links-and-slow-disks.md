@@ -58,7 +58,7 @@ election, 1.9 to 3.2 s.
 Only nodes serve calls, so counting requests and responses there counts each message once, without registering gateways. For
 the same reason a process that takes a detour tells the node at its far end, which reports the link to any observer.
 
-## Durability and failover: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/durability.md).
 
@@ -81,8 +81,6 @@ A follower whose timers are late waits eight times that delay longer, up to 20 s
 | Rows applied and not yet in a checkpoint | 128 MiB; applying then waits |
 
 [Monitoring](../docs/monitoring.md#problems) names the affected nodes.
-
-## Details of version 0.5.0
 
 ### Cut links and slow disks
 

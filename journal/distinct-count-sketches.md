@@ -62,7 +62,7 @@ calibrate its sizes; the budget falls by 9.5% (computed).
 - A report's bytes were divided by the capped cell counts, which gave the sets with keys most of them. The reports of
   `ad_bids` above had one bucket instead of 28 for three columns. They are now divided as in files, and were not measured again.
 
-## Models and intervals: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/intervals.md).
 
@@ -79,8 +79,6 @@ that no sketch covers adds one to the upper bound, and each deleted value takes 
 | By a group column | Two identifiers, by group columns with at most 64 values, within 0.12% of the raw bytes. On over 32 hosts, only after `OPTIMIZE TABLE`. |
 | The newest rows | On up to 32 hosts they have sketches by time. On more hosts, and before the table's first plan, they have none until their window closes. |
 | Limit | 5,000 groups |
-
-## Details of version 0.5.0
 
 ### Distinct counts
 

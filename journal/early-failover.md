@@ -83,7 +83,7 @@ of a core, and the thread for small deltas was most often in the wire codec.
 With [cheaper deltas](ticks-under-load.md) (about d86592e, seed 93, host load 16 to 26), ten pauses added 1.37, -0.40, 0.99, 0.97, 0.74, 0.94, 1.25, 1.48, 1.11
 and 1.17 s. A report also expired after 1 s, so a later scan could start on the paused replica again. Scans now avoid it for 5 s; that was not measured by itself.
 
-## Durability and failover: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/durability.md).
 

@@ -52,7 +52,7 @@ per shard, on fresh rows:
 - A gateway that dies between the acknowledgement and the release leaves piece records for 26 hours.
 - Routing map versions are never deleted while the table exists.
 
-## Ingest and row storage: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/ingest.md).
 
@@ -74,8 +74,6 @@ Records expire after 25 hours of ticks, counting at most 10 s per tick, so neith
 the window. Those of a permanent batch's pieces last until it finishes or its table is dropped. Finished records are on disk, 56 bytes each per replica, with 0.25 bytes each in memory.
 Each shard with rows of a keyed batch keeps such a record too, for an [override](../docs/durability.md#operator-override) that loses the first.
 The batch id has 48 random bits and a 48-bit checksum of the key, the rows and the routing, from which a retry finds the pieces that an override has lost.
-
-## Details of version 0.5.0
 
 ### Retries
 

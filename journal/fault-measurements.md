@@ -1,6 +1,6 @@
 # Fault measurements of earlier versions
 
-[The last section](#fault-testing-details-at-version-050) has the latest figures, and describes the seven machines.
+[The last section](#details-of-version-050) has the latest figures, and describes the seven machines.
 
 ## Planned changes and larger failures
 
@@ -74,7 +74,7 @@ A paused node should add at most 2 s to the slowest exact query without `as_of`,
 | Those ten machines, with six exact queries a second | 1.2 to 4.1 s | 0.4 to 6.1 s | 3 of 8 |
 | The seven machines, with seven exact queries a second | 2.6 to 4.9 s | 0.2 to 3.0 s | 3 of 5 |
 
-## Fault testing: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/fault-testing.md).
 

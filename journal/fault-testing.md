@@ -278,7 +278,15 @@ Each had all 54 scenarios and eight cores of its own. The test suite and other c
 | 1911 | e0651dc | Clean; exact queries of up to 5.8 s under cuts |
 | 1910 | 3a9f15c | Clean; 5.4 s |
 
-## Fault testing: details at version 0.5.0
+## Coverage of few cells
+
+A short run failed `coverage` with 58 of 62 intervals in `auto` mode, beside 99.6% of 32,996 in `model` mode. All 62 were of one answer. Two lanes missed
+in both `SUM` and `AVG`, by 0.25 and 0.06 half-widths, and the next `model` answer had the same misses. At a true 95%, the old rule fails 46% of
+such answers. Under 1,000 cells, a shortfall now counts
+only if it is significant at 0.01, or if any cell is over a half-width outside its interval. Larger sets keep the plain 95%.
+An independent review accepted this, and had the test count lanes. It is weaker for small sets: of 31 lanes, 6 narrow misses fail where 2 did.
+
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/fault-testing.md).
 
@@ -350,16 +358,6 @@ count as catching it.
 | A retry is stored twice | The load alone | `duplicate_rows`, `unexpected_rows` |
 | A lagging shard is dropped silently | `pause-two-nodes` | `missing_rows` |
 | A gateway serves an older watermark | `pause-gateway` | `watermark_order` |
-
-## Coverage of few cells
-
-A short run failed `coverage` with 58 of 62 intervals in `auto` mode, beside 99.6% of 32,996 in `model` mode. All 62 were of one answer. Two lanes missed
-in both `SUM` and `AVG`, by 0.25 and 0.06 half-widths, and the next `model` answer had the same misses. At a true 95%, the old rule fails 46% of
-such answers. Under 1,000 cells, a shortfall now counts
-only if it is significant at 0.01, or if any cell is over a half-width outside its interval. Larger sets keep the plain 95%.
-An independent review accepted this, and had the test count lanes. It is weaker for small sets: of 31 lanes, 6 narrow misses fail where 2 did.
-
-## Details of version 0.5.0
 
 ### Promises and rules
 

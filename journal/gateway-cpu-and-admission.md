@@ -57,7 +57,7 @@ a listen backlog of 4,096 (not timed apart), 4,948 of 6,000 requests got 429 in 
 The admitted ones took 680 ms at the median. The backlog may always hold 64 queries, so that a burst from a connection
 pool is not refused, and that is too many at 10 to 17 ms a query. At 4 ms it is 256 ms.
 
-## HTTP interface: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/http.md).
 

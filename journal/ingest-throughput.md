@@ -142,7 +142,7 @@ reads the response, and discarding hundreds of them kept the event loop from fin
 20 s. The same cluster takes 2.4M rows/s from 16 connections and 2.0M from 100. The remaining loss at 900 was not
 separated from the client, which spends much of its time in the kernel.
 
-## Ingest and row storage: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/ingest.md).
 
@@ -178,8 +178,6 @@ If a log entry of 1 MiB or more takes over 1.5 s, the gateway halves the number 
 | Arrow or Parquet up to 1 MiB, and plain CSV or NDJSON up to 256 KiB, also once decoded | The event loop |
 | Up to 32 MiB once decoded, or five times its own size up to 256 MiB | One of five threads, or one more for each of up to six users who have none |
 | Larger | One thread, one body at a time |
-
-## Details of version 0.5.0
 
 ### Overload
 

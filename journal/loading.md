@@ -264,7 +264,7 @@ What remains:
 - The first rows were visible after about 15 s, since each loader first validates all its files.
 - Saturated servers still had 14 and 16 links taken for cut, which failed 2 and 13 training tasks. All were retried.
 
-## Loading files: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/loading.md).
 
@@ -293,8 +293,6 @@ One process reads one file at a time, so give several processes a part of the fi
 [Benchmarks](benchmarks-of-the-mixtures.md#local-loading) has the rates on 10 and 40 servers.
 
 | `group_columns` | The two columns with the most distinct values, if those repeat: under 100,000, and at least 16 for the first and 5 for the second. Candidates are text columns and integers named like `store_id`, `l_suppkey` or `zip_code`. Up to two more follow: such integers with over 16 values and 50 rows a value, a first or second text column with over 16 values, and one text column named like `event_type` with 3 to 16 values. A column that is nearly constant, or that another one determines, is skipped. [`ALTER TABLE`](../docs/changing-tables.md) changes the choice. |
-
-## Details of version 0.5.0
 
 ### Paths
 

@@ -51,7 +51,7 @@ it](independent-test-data-0.5.0.md#overrides-by-earlier-versions).
 
 The tests are in `tests/views/test_lost_pieces.py`, `tests/views/test_recovered_shards.py` and `tests/backup/test_recovered_shards_in_backups.py`.
 
-## Durability and failover: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/durability.md).
 
@@ -59,8 +59,6 @@ To find lost keys, a batch whose home is a recovered shard asks every shard, and
 25 hours, and has no end for `permanent:` keys. Each shard keeps the keys of its rows, and without limit the last one of each stream. Restored
 keys are copied to other shards, and so are those of version 0.3.0 or earlier, as soon as no shard lags after the upgrade. Every shard gets a copy up to
 6 million keys divided by the number of shards, and beyond that at least four do.
-
-## Details of version 0.5.0
 
 ### Operator override
 

@@ -17,7 +17,7 @@
 - **etcd on loopback** is open to every local user, and password authentication leaves the peer port open. A local
   cluster creates its own CA and requires client certificates on both ports.
 
-## Operations: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/operations.md).
 
@@ -34,8 +34,6 @@ reads of etcd and their queries: a gateway that is evaluating a query, or is bus
 `model` and `auto` queries. If that one fails or is silent for 0.2 s, the query runs again where it arrived. Queries with
 `min_watermark`, a `timeout_ms` over 1,000 or over 16 KiB of SQL always run where they arrive, and so do inserts: spread
 more than about 1M rows/s over several ports.
-
-## Details of version 0.5.0
 
 ### One host
 

@@ -92,7 +92,7 @@ scan and aggregating 7.6 ms, so the next gain is in the row groups' size and enc
 With 38M rows, six processes and 400 queries/s under `draftmark bench load`, utilization was 55% and only 2.0% of the
 queries read rows, so most wide drill-downs stayed wide. The 90 ms deadline keeps that run's p99 at 97 ms.
 
-## Refinement and audits: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/refinement.md).
 
@@ -123,7 +123,7 @@ A **drill-down** is a query that names values of the placement column, such as `
 | Situation | The scan ends | Largest scan, except for drill-downs | Budget per gateway process |
 |---|---|---|---|
 | `timeout_ms` over 300 | after 85% of the remaining time | what fits | none; runs at low priority |
-| Default timeout, queries rarely overlap | after 85% of the remaining time | 60 ms, on up to 8 cores; more after a [slow model](../docs/refinement.md#slow-models) | 2 cores |
+| Default timeout, queries rarely overlap | after 85% of the remaining time | 60 ms, on up to 8 cores; more after a [slow model](../docs/refinement.md#longer-scans) | 2 cores |
 | Default timeout, 4 overlaps of estimates on the host in 3 s | 200 ms after the query arrived; for results of up to 1,000 groups | 20 ms of CPU, if that covers the whole table | 1 core |
 | The same, event loop over 40% busy | 90 ms after the query arrived | the same | 0.4 cores |
 | The same, event loop over 90% busy | no scan | | |
@@ -159,8 +159,6 @@ Limits:
   check is predicted to take over 60 CPU seconds per shard.
 - A group that the model did not list is not sampled.
 - Measured coverage is per gateway, and restarts with it.
-
-## Details of version 0.5.0
 
 ### Refinement
 

@@ -66,7 +66,7 @@ let the tick records carry liveness; at one tick in 2 s, that would push failove
 A Boolean "I have a quorum" in the heartbeat made a primary that can send but not receive take two timeouts to replace.
 The heartbeat now carries how long the quorum has been silent, and followers subtract it.
 
-## Durability and failover: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/durability.md).
 
@@ -90,8 +90,6 @@ counts for every shard that had no primary meanwhile.
   quorum of the voters reports all entries that it knew as committed.
 - The primary role returns to the first target replica once that has been caught up for 5 s, unless it is slow.
 - A proposal is refused with `overloaded` past 128 MiB of backlog on the primary.
-
-## Details of version 0.5.0
 
 ### Guarantees
 

@@ -35,7 +35,7 @@ shard, so it cannot show a silently dropped shard.
 On real processes, one run inserted 26,920,000 rows through a kill, two wiped directories, a restored old directory and
 two kills of all nodes (one with a wiped directory). The exact count matched.
 
-## Durability and failover: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/durability.md).
 

@@ -84,6 +84,6 @@ Reaching 1 ms needs one compiled call from a statement's template to the respons
 
 ### Querying
 
-Bounds waiting, scanning and refinement, and is at most 7 days. The default is 10,000 for a query that needs a scan in `auto`, unless the gateway is saturated; 60,000 for `exact` and previews; and 600,000 for DDL and `OPTIMIZE`. A [slow model](../docs/refinement.md#slow-models) and reading joined rows may use 10 s regardless, and the coordinator read a second. A model answer that is predicted to exceed both 10 s and the timeout is refused with `needs_exact`.
+Bounds waiting, scanning and refinement, and is at most 7 days. The default is 10,000 for a query that needs a scan in `auto`, unless the gateway is saturated; 60,000 for `exact` and previews; and 600,000 for DDL and `OPTIMIZE`. A [slow model](../docs/refinement.md#longer-scans) and reading joined rows may use 10 s regardless, and the coordinator read a second. A model answer that is predicted to exceed both 10 s and the timeout is refused with `needs_exact`.
 
 It also adds `schema_id`, which changes with the query's tables and their columns, and for a result with one time bucket `time_bucket_us`, its nominal width.

@@ -54,7 +54,7 @@ gains little, since its fixed cost dominates, and the first read pays for a larg
   found a flip that returned out-of-range dictionary indices without an error. Segments now carry a checksum per column
   chunk, covered by a footer checksum in the manifest, and that experiment is a test.
 
-## Ingest and row storage: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/ingest.md).
 

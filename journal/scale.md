@@ -586,7 +586,7 @@ The lowest coverage of a class was 99.88%.
 Both settled windows of over 3B rows failed on a 4 s heartbeat. Query CPU was above the required 40 ms and followed the
 number of windows: 14 to 29 were live. A restarted gateway had twice the p99 for a minute.
 
-## Capacity: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/capacity.md).
 

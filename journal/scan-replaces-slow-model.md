@@ -51,7 +51,7 @@ cause was not traced. The rule cannot see a prediction that is over twice too hi
 the 10 s only where they would be refused. Apart from that scan, three things may exceed it, because the alternative is an error: a model computation without a faster scan,
 the rows of a join, and, without `timeout_ms`, the scan of a query that the models refuse.
 
-## Refinement and audits: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/refinement.md).
 

@@ -74,7 +74,7 @@ gateway for each request, which was not measured. At 60 TB, 36 drill-downs a sec
 also need 3,600 cores. Cold disks are not modelled: a key reads about eight pages of each segment, which only the measured
 correction accounts for.
 
-## Refinement and audits: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/refinement.md).
 

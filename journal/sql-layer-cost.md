@@ -63,7 +63,7 @@ Mean thread CPU in µs, old and new alternating, on Sapphire Rapids cores of a b
   answers depend on history. Scaling the bounds afterwards would ignore the groups that were pruned at the narrower ones.
   The remedy is for the estimator to keep its sums, and bound them again at another quantile.
 
-## SQL: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/sql.md).
 

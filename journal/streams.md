@@ -21,7 +21,7 @@ Three passes of 500,000 JSON records took 352,000, 323,000 and 352,000 records p
 `benchmarks/growth.py`, the count and the sum of 1,591,000 ids were exact after a paused consumer, and a killed consumer,
 gateway and node.
 
-## Streaming from Kafka: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/streaming.md).
 
@@ -41,8 +41,6 @@ last stored record has another timestamp, key or value, or if a record has repla
 Brokers before Kafka 2.8 have no topic ids. The consumer then compares the last stored record in every round, and a difference means a
 truncation or a re-created topic. It stops if compaction has removed that record while earlier ones remain. It also stops at a position
 without an id that version 0.4.0 or earlier wrote: pass `--accept-unknown-topic` until each partition has stored a record or has got an id.
-
-## Details of version 0.5.0
 
 ### Streaming from Kafka
 

@@ -103,7 +103,7 @@ All plans of a stream add to about 1.6% of its raw bytes at 400M rows, and 0.25%
 Its totals thus become about 8.4% and 4.9%. These are computed; the streams were not simulated again. On a cluster, divide
 `sent_bytes.training` of the status by the tables' `raw_bytes`.
 
-## Training: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/training.md).
 

@@ -105,7 +105,7 @@ Compiling the kernels of the mix takes 47 to 67 s on the loaded host, where it t
 Two copies of these modules in one process must rename their named tuples. numba's dispatcher identifies a tuple by its
 class's name, so the second copy took a slow path of about 0.5 ms a call, which made the first comparison meaningless.
 
-## How models evaluate a query: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/error-model.md).
 

@@ -73,7 +73,7 @@ the segments' statistics for each part's event times. A table without a time col
 - A column that is added to a large table is mostly NULL in the next plan's pilot sample, so its bins are poor until a later plan.
 - A deleted text can stay in the dictionaries of plans and files until `OPTIMIZE TABLE`.
 
-## Training: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/training.md).
 
@@ -114,8 +114,6 @@ A window job takes all waiting deltas. Up to three overlap, once those are 15 s 
 | Subtract | A [`DELETE`](../docs/changing-tables.md#delete-and-truncate) removes rows from a file. | The deleted ones |
 | Rebuild | A model has no usable file. The newest rows are first. | Its own |
 | `OPTIMIZE TABLE` | The statement makes one *settled* plan from all rows acknowledged so far, and fits them again. Statements that arrive meanwhile share the next run. | All |
-
-## Details of version 0.5.0
 
 ### Training
 

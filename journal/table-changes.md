@@ -67,7 +67,7 @@ is no independent test.
 - On `flights`, `tailnum, dest` certified 54% of the cells with 10,000+ rows, against 71% for `dest, carrier` (leaf
   models, 600 ad hoc queries). A column whose most frequent value is NULL now ranks last.
 
-## Changing tables and deleting rows: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/changing-tables.md).
 
@@ -83,8 +83,6 @@ These supplement [the manual](../docs/changing-tables.md).
 - A `DELETE` takes a scan, and rewrites each model file that loses a row. It also waits for a retraining in progress.
 - A file is fitted again from its remaining rows if it loses over half of them, if the condition is on a text too long for the
   sample, or if the file also has rows from after the statement began.
-
-## Details of version 0.5.0
 
 ### Limits
 

@@ -45,7 +45,7 @@ version of the check, and 0.40 and 0.55 s without.
 - The first version added 5 to 8 ms to a small batch. RE2 compiles the pattern for every call, which is slow with Unicode classes, and each of
   six edge rows had a comparison of its own.
 
-## Loading files: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/loading.md).
 
@@ -60,8 +60,6 @@ above and below it. The less sets the row apart, the more digits must agree.
 
 At least half of the rows of one kind must match, and a date or other numbers that do not match count against a row. So a carrier named Total and NULL keys are accepted. An unlabelled sum of two small numbers,
 such as 10, 20 and 30, counts as data. The first 64 number columns and the first 8 others are examined.
-
-## Details of version 0.5.0
 
 ### Total rows
 

@@ -56,7 +56,7 @@ a host shared with other benchmarks:
 With three of seven nodes paused, the controller's among them, answers became `partial` after 23 s and `complete` 1.2 s
 after the nodes resumed. The partial answer equalled `exact` with its `as_of` and `lagging_shards`.
 
-## Watermarks and refresh: details at version 0.5.0
+## Details of version 0.5.0
 
 These supplement [the manual](../docs/watermarks.md).
 
@@ -97,8 +97,6 @@ and after it, and only for the rows from before it.
 | One cut link | Calls go through a third node after about 3 s. Answers stay `complete`. |
 | One slow disk | A file is published once two other nodes have it, and a gateway keeps new files in memory. Answers stay `complete`. |
 | The controller is draining, has a slow disk, publishes nothing for 40 s, or reaches fewer nodes than another candidate for 10 s | It hands over to a node that is strictly better, if there is one. Training jobs continue. |
-
-## Details of version 0.5.0
 
 ### From a row to an answer
 

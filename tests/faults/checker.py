@@ -1,4 +1,4 @@
-"""Checks a history against the safety promises in docs/fault-testing.md. It imports nothing from the product."""
+"""Checks a history against the safety rules in journal/fault-testing.md. It imports nothing from the product."""
 
 import math
 import re

@@ -1,4 +1,4 @@
-"""What consumers and gateways agree on about streams. docs/streaming.md describes the protocol."""
+"""What consumers and gateways agree on about streams. journal/streams.md describes the protocol."""
 
 from typing import Annotated
 

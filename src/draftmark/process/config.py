@@ -20,7 +20,7 @@ class TlsConfig:
 
 @dataclass(frozen=True, kw_only=True)
 class LdapConfig:
-    """docs/sign-in.md describes the fields of this and of OidcConfig."""
+    """`draftmark gateway --help` describes the fields of this and of OidcConfig."""
 
     url: str
     base_dn: str
