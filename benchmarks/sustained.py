@@ -270,7 +270,7 @@ def main() -> None:
             mix=options.mix,
             query_seed=options.seed,
             checked_answer_count=options.check,
-            ingest=IngestPlan(dataset, rows, rows_per_s=rows_per_s, process_count=3),
+            ingest=IngestPlan(dataset, rows, rows_per_s=rows_per_s, process_count=3, feed=options.feed),
             fault=Fault(options.fault, 0, duration_s / _INTERVAL_COUNT, 1),
         )
         benchmark = Benchmark(Path(name), options)

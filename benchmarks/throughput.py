@@ -50,6 +50,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
         parser.add_argument(f"--{name}", type=lambda text: int(float(text)), default=default, help=help_text)
     parser.add_argument("--generator", default="freight", help="the data set")
     parser.add_argument("--mix", help="the query mix, if not the default of `bench load`")
+    parser.add_argument("--feed", choices=("keyed", "unkeyed"), help="add 1.5%% duplicates and 3%% corrections")
     parser.add_argument("--server-python", default=sys.executable, help="runs the cluster, such as another commit's")
     parser.add_argument("--json", type=Path, help="write the full reports here")
     return parser
@@ -103,6 +104,7 @@ class Benchmark:
 
     def _insert_rows(self, row_count: int, *arguments: object) -> Report:
         first_row, self._row_count = self._row_count, self._row_count + row_count
+        arguments += ("--feed", self._options.feed) if self._options.feed else ()
         return self._run_bench("ingest", "ingest", "--first-row", first_row, "--row-count", row_count, *arguments)
 
     def _run_bench(self, name: str, role: str, *arguments: object) -> Report:

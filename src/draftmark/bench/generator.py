@@ -1,7 +1,7 @@
 """The interface shared by the benchmark data sets."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from types import MappingProxyType
 
@@ -71,8 +71,7 @@ class RowGenerator(ABC):
 
     def generate_sql_batch(self, first_row: int, row_count: int) -> pa.Table:
         """Return `generate_batch` as a client would send it, with booleans, dates and decimals."""
-        rows = self.generate_batch(first_row, row_count)
-        return pa.table({column.name: _decode_column(column, rows[column.name]) for column in self.schema.columns})
+        return convert_to_sql_types(self.schema, self.generate_batch(first_row, row_count))
 
     def sample_rows(self, sample_count: int, row_count: int | None = None) -> pa.Table:
         """Return up to `sample_count` evenly spaced rows of the first `row_count`, by default of the whole data set."""
@@ -84,15 +83,20 @@ class RowGenerator(ABC):
         return format_create_table(self.schema)
 
 
-def format_create_table(schema: TableSchema) -> str:
-    columns = ", ".join(f"{column.name} {column.type_name}" for column in schema.columns)
+def format_create_table(schema: TableSchema, more_definitions: Sequence[str] = (), **more_options: str) -> str:
+    columns = ", ".join([*(f"{column.name} {column.type_name}" for column in schema.columns), *more_definitions])
     options = {
         "time_column": schema.time_column,
         "group_columns": ",".join(schema.group_columns),
         "placement": schema.placement,
+        **more_options,
     }
     assignments = ", ".join(f"{name} = '{value}'" for name, value in options.items() if value)
     return f"CREATE TABLE {schema.name} ({columns}) WITH ({assignments})"
+
+
+def convert_to_sql_types(schema: TableSchema, rows: pa.Table) -> pa.Table:
+    return pa.table({column.name: _decode_column(column, rows[column.name]) for column in schema.columns})
 
 
 def _decode_column(column: Column, values: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:

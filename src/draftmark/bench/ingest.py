@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import duckdb
@@ -18,6 +19,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from draftmark.bench.datasets import DatasetSpec
+from draftmark.bench.feeds import FeedKind, format_create_feed_table, generate_feed_batch
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.target import CpuMeter, SubmitTask, Target, start_workers, wait_for_start
 from draftmark.errors import DraftmarkError
@@ -59,6 +61,7 @@ class IngestPlan:
     rows_per_s: float | None = None
     process_count: int = 2
     connection_count: int = 8
+    feed: FeedKind | None = None
 
 
 class AcknowledgedBatch(NamedTuple):
@@ -73,7 +76,8 @@ class AcknowledgedBatch(NamedTuple):
 def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> list[AcknowledgedBatch]:
     generator = plan.dataset.create_generator()
     content_type, write_rows = FORMATS[plan.format_name]
-    write_rows(generator.generate_sql_batch(0, 1), io.BytesIO())
+    generate_batch = partial(generate_feed_batch, generator) if plan.feed else generator.generate_sql_batch
+    write_rows(generate_batch(0, 1), io.BytesIO())
     first_rows = iter(plan.rows[:: plan.batch_row_count][process_index :: plan.process_count])
 
     def send_batches(connection_index: int) -> list[AcknowledgedBatch]:
@@ -81,9 +85,7 @@ def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> lis
         with contextlib.closing(target.open_transport(process_index + connection_index)) as transport:
             for first_row in first_rows:
                 sink = io.BytesIO()
-                write_rows(
-                    generator.generate_sql_batch(first_row, min(plan.batch_row_count, plan.rows.stop - first_row)), sink
-                )
+                write_rows(generate_batch(first_row, min(plan.batch_row_count, plan.rows.stop - first_row)), sink)
                 if plan.rows_per_s:
                     time.sleep(max(0.0, start_s + (first_row - plan.rows.start) / plan.rows_per_s - time.monotonic()))
                 sent_s = time.monotonic()
@@ -166,15 +168,16 @@ class IngestRun:
         }
 
 
-def create_table(target: Target, dataset: DatasetSpec) -> None:
-    sql = dataset.create_generator().create_table_sql
+def create_table(target: Target, dataset: DatasetSpec, feed: FeedKind | None = None) -> None:
+    generator = dataset.create_generator()
+    sql = format_create_feed_table(generator, feed) if feed else generator.create_table_sql
     with target.connect_client() as client:
         client.query(sql.replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"))
 
 
 def run_ingest(target: Target, plan: IngestPlan) -> dict[str, Any]:
     """CPU time runs until the last row is visible; background training may continue after that."""
-    create_table(target, plan.dataset)
+    create_table(target, plan.dataset, plan.feed)
     with start_workers(plan.process_count) as submit_task:
         run = IngestRun(target, plan, submit_task)
         start_s = wait_for_start()

@@ -99,6 +99,7 @@ def measure_accuracy(
 @click.option("--rate", "rows_per_s", type=POSITIVE_FLOAT, help="Rows per second. [default: unlimited]")
 @click.option("--processes", "process_count", type=POSITIVE_INTEGER, default=IngestPlan.process_count)
 @click.option("--connections", "connection_count", type=POSITIVE_INTEGER, default=IngestPlan.connection_count)
+@click.option("--feed", type=click.Choice(["keyed", "unkeyed"]), help="Add 1.5% duplicates and 3% corrections.")
 @output_report
 @pass_datasets(allows_several_seeds=False)
 @pass_target(is_required=True)
