@@ -29,6 +29,7 @@ class Feed:
         self.random = np.random.default_rng(seed)
         self.has_versions = True
         self.key_count = 0
+        self.hot_key_share = 0.0  # Of the repeated keys, which are among the first three.
         self.watermark = None
         self.rows = {}  # The reference, by id.
 
@@ -45,6 +46,7 @@ class Feed:
         """A repeated key gets another lane, and a version that may be older, equal, newer or NULL."""
         new_ids, self.key_count = np.arange(self.key_count, self.key_count + new_count), self.key_count + new_count
         ids = np.concatenate([new_ids, self.random.integers(0, self.key_count, repeated_count)])
+        ids[new_count : new_count + int(self.hot_key_share * repeated_count)] %= 3
         self.random.shuffle(ids)
         count, random = len(ids), self.random
         return pa.table(

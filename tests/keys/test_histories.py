@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from draftmark.controller import folding, retention
+from draftmark.controller import deltas, folding, retention
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.ingest.decoding.columns import convert_table
@@ -78,6 +78,48 @@ def test_history_under_faults(tmp_path, monkeypatch, seed):
     run_feed(tmp_path, scenario, seed, node_count=3)
 
 
+@pytest.mark.parametrize(("seed", "key", "options"), [(3, "t, id", "time_column = 't', "), (4, "id", "")])
+def test_hot_keys_and_backups_under_faults(tmp_path, monkeypatch, seed, key, options):
+    """No tick waits for its lookups, which use the table's key index wherever it applies."""
+    monkeypatch.setattr(deltas, "_LOOKUP_TIMEOUT_S", 0.0)
+    monkeypatch.setattr(replacements, "_MIN_COSTLY_ROW_COUNT", 1)
+    monkeypatch.setattr(replacements, "_INDEX_COST_RATIO", 0)
+
+    async def scenario(feed):
+        cluster, operator, feed.hot_key_share = feed.cluster, Operator(feed.cluster, feed.run_sql), 0.5
+        await feed.create_table(key, options + "version_column = 'version'")
+        await feed.run_sql("CREATE TABLE other (n INT)")
+        await feed.insert_batch(2000, 0)
+
+        async def write_backup():
+            await operator.write_backup()
+            saved_rows = dict(feed.rows)
+            await feed.insert_batch(100, 500)
+            await cluster.restart_nodes()
+            await feed.check_totals()
+            for name in ("events", "other"):
+                await feed.run_sql(f"DROP TABLE {name}")
+            await operator.restore_backup()
+            feed.rows = saved_rows
+
+        async def restart_node():
+            await cluster.stop_nodes(node_id := feed.random.choice(cluster.node_ids))
+            await feed.insert_batch(100, 500)
+            cluster.start_node(str(node_id))
+
+        actions = [write_backup, restart_node, lambda: feed.delete_rows("id < 2 OR weight < 100")]
+        for index in feed.random.permutation(len(actions)):
+            for _ in range(3):
+                await feed.insert_batch(100, 500)
+            await actions[index]()
+            await feed.insert_batch(0, 500)
+            await wait_for_complete_view(cluster)
+            await feed.check_totals()
+            await feed.check_rows()
+
+    run_feed(tmp_path, scenario, seed, node_count=3)
+
+
 def test_failover_between_the_entries_of_one_tick(tmp_path, monkeypatch):
     monkeypatch.setattr(replacements, "_MAX_ENTRY_BYTES", 4096)
     interruptions = []
@@ -138,13 +180,21 @@ def test_keys_that_return_during_a_deletion(tmp_path, monkeypatch):
     run_feed(tmp_path, scenario)
 
 
-def test_retention_drops_copies_with_their_originals(tmp_path, monkeypatch):
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_retention_drops_copies_with_their_originals(tmp_path, monkeypatch, node_count):
+    """Of three nodes, one is down during each of the first two expiries."""
     monkeypatch.setattr(retention, "GRACE_PERIOD_S", 1.0)
 
     async def scenario(feed):
         await feed.create_table(options="time_column = 't', retention = '8 seconds'")
-        batches, retained_marks = [], set()
+        batches, retained_marks, stopped_id = [], set(), None
         while len(retained_marks) < 4:
+            node_id = f"node-{len(retained_marks)}" if node_count > 1 and len(retained_marks) in (1, 2) else None
+            if node_id != stopped_id:
+                if stopped_id:
+                    feed.cluster.start_node(stopped_id)
+                if stopped_id := node_id:
+                    await feed.cluster.stop_nodes(node_id)
             await feed.insert_rows(rows := feed.generate_rows(100, 300))
             batches.append((feed.watermark, rows))
             for mode in ("exact", "model"):
@@ -158,7 +208,7 @@ def test_retention_drops_copies_with_their_originals(tmp_path, monkeypatch):
                 )
                 retained_marks.add(result.retained_since)
 
-    run_feed(tmp_path, scenario)
+    run_feed(tmp_path, scenario, node_count=node_count)
 
 
 def test_rows_of_an_unavailable_shard_are_refused(tmp_path, monkeypatch):

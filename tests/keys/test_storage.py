@@ -81,8 +81,9 @@ def test_unresolved_tick_is_not_read(tmp_path):
         await shard.apply_commands(CloseTick(10))
         with pytest.raises(DraftmarkError, match="has not resolved"):
             shard.read_values(10)
-        with pytest.raises(DraftmarkError):
-            await shard.store.wait_closed(10, 0)
+        for schema in (omit_replaced_rows(shard.schema, 10), derive_replaced_schema(shard.schema)):
+            with pytest.raises(DraftmarkError, match="still looking up"):
+                await shard.store.wait_resolved(schema, 0, 10, 0)
 
     asyncio.run(run_history())
 

@@ -102,4 +102,5 @@ class RowLoader:
                 self._view_read_at_s = time.monotonic()
         table = self._manifest.tables.get(schema.table_id, TableView())
         has_backlog = table.measure_backlog(self._tick - BACKLOG_LIMIT.min_age_us) > BACKLOG_LIMIT.max_bytes
-        return not (table.is_behind or has_backlog) and self._admission.has_spare_capacity(self._tick, time.monotonic())
+        is_behind = self._manifest.refuses_inserts(schema.table_id)
+        return not (is_behind or has_backlog) and self._admission.has_spare_capacity(self._tick, time.monotonic())

@@ -24,8 +24,10 @@ logger = logging.getLogger(__name__)
 
 LAG_TIMEOUT_S = 20.0
 _RETURN_TIMEOUT_S = 3.0
+_LOOKUP_TIMEOUT_S = 2.0  # How long other tables wait for the lookups of a table's primary keys.
 
-RowCounts = dict[int, dict[str, int]]  # By shard id, then by table id.
+TableCounts = dict[str, int | None]  # See CloseTickResponse.
+RowCounts = dict[int, TableCounts]  # By shard id.
 
 
 def _create_request(
@@ -43,6 +45,18 @@ def _create_request(
     )
 
 
+def _find_uncounted_starts(manifest: ViewManifest, start: Cut, end: Cut, row_counts: RowCounts) -> dict[str, Cut]:
+    """Return `TableView.uncounted_start` of the replaced tables whose rows through `end` some shard has not counted."""
+    unresolved_ids = {key for counts in row_counts.values() for key, count in counts.items() if count is None}
+    starts = dict.fromkeys(unresolved_ids, start)
+    for table_id, table in manifest.tables.items():
+        if (cut := table.uncounted_start) is not None and (
+            table_id in unresolved_ids or any(cut.get_tick(key) < tick for key, tick in end.lagging_ticks.items())
+        ):
+            starts[table_id] = cut
+    return starts
+
+
 class DeltaCollector:
     def __init__(
         self, context: ProcessContext, schedulers: Sequence[DeltaScheduler], shard_client: ShardClient
@@ -52,15 +66,15 @@ class DeltaCollector:
         self._context = context
         self._schedulers = schedulers
         self._shard_client = shard_client
-        self._probes: dict[int, asyncio.Task[dict[str, int] | None]] = {}
+        self._probes: dict[int, asyncio.Task[TableCounts | None]] = {}
 
     async def close(self) -> None:
         await cancel_tasks(self._probes.values())
 
     async def collect_deltas(
         self, manifest: ViewManifest, start: Cut, tick: int, shard_ids: Collection[int]
-    ) -> tuple[Cut, list[dict[str, DeltaJob]]]:
-        """Return how far each shard is now covered, and each scheduler's jobs for the new rows, by table id."""
+    ) -> tuple[Cut, list[dict[str, DeltaJob]], dict[str, Cut]]:
+        """Return how far each shard is now covered, and by table id, each scheduler's jobs and `uncounted_start`."""
         lag_deadline_s, timer = time.monotonic() + LAG_TIMEOUT_S, StageTimer(logger, "tick")
         row_counts = await self.close_tick(start, tick, shard_ids, manifest.tables.items())
         timer.end_stage("close")
@@ -69,8 +83,9 @@ class DeltaCollector:
         while True:
             end = Cut(tick, {key: self._get_lagging_tick(start, key) for key in shard_ids if key not in row_counts})
             deadline_s = max(lag_deadline_s, time.monotonic() + _RETURN_TIMEOUT_S)
+            uncounted = _find_uncounted_starts(manifest, start, end, row_counts)
             scheduled = await gather_or_cancel(
-                scheduler.run_jobs(self._list_deltas(manifest, index, start, end, row_counts), deadline_s)
+                scheduler.run_jobs(self._list_deltas(manifest, index, start, end, row_counts, uncounted), deadline_s)
                 for index, scheduler in enumerate(self._schedulers)
             )
             jobs = [job for table_jobs in scheduled for job in table_jobs.values()]
@@ -80,7 +95,7 @@ class DeltaCollector:
             results = await gather_or_cancel(self._close_shard(key, tick, tick, timeout_s) for key in suspect_ids)
             if None not in results:
                 timer.log_stages("deltas")
-                return end, scheduled
+                return end, scheduled, uncounted
             await cancel_tasks(job.task for job in jobs)
             for shard_id, result in zip(suspect_ids, results, strict=True):
                 if result is None:
@@ -91,7 +106,7 @@ class DeltaCollector:
     ) -> RowCounts:
         """Return the counts of the retained rows since `start` of the shards that closed `tick` in time."""
 
-        async def record_time(call: Awaitable[dict[str, int] | None]) -> dict[str, int] | None:
+        async def record_time(call: Awaitable[TableCounts | None]) -> TableCounts | None:
             if (counts := await call) is not None:
                 self.closed_at_s = time.monotonic()
             return counts
@@ -99,28 +114,37 @@ class DeltaCollector:
         calls = {}
         for shard_id in shard_ids:
             if shard_id not in start.lagging_ticks:
-                calls[shard_id] = self._close_shard(shard_id, tick, start.tick, LAG_TIMEOUT_S)
+                calls[shard_id] = self._close_shard(shard_id, tick, start.tick, LAG_TIMEOUT_S, tables)
             elif self._probe_shard(shard_id, tick):
                 calls[shard_id] = self._close_returning_shard(shard_id, tick, start.get_tick(shard_id), tables)
         results = await gather_or_cancel(map(record_time, calls.values()))
         return {shard_id: counts for shard_id, counts in zip(calls, results, strict=True) if counts is not None}
 
     def _list_deltas(
-        self, manifest: ViewManifest, version_index: int, start: Cut, end: Cut, row_counts: RowCounts
+        self,
+        manifest: ViewManifest,
+        version_index: int,
+        start: Cut,
+        end: Cut,
+        row_counts: RowCounts,
+        uncounted_ids: Collection[str],
     ) -> list[BuildModelRequest]:
         counts_by_table: dict[str, dict[int, int]] = defaultdict(dict)
         for shard_id, table_counts in row_counts.items():
             for table_id, row_count in table_counts.items():
-                counts_by_table[table_id][shard_id] = row_count
+                if row_count and table_id not in uncounted_ids:
+                    counts_by_table[table_id][shard_id] = row_count
         topology = self._context.topology
         schemas = list_stored_schemas(topology.tables.values())
         limits = compute_table_limits(topology.settings.model_budget_bytes, schemas, manifest)
-        return [
-            _create_request(schema, version, RowRange(start, end, sum(counts.values())), tuple(counts), limits.get(key))
-            for key, schema in schemas.items()
-            if (counts := counts_by_table.get(key))
-            for version in manifest.tables.get(key, TableView()).list_versions()[version_index:][:1]
-        ]
+        requests = []
+        for key, schema in schemas.items():
+            if counts := counts_by_table.get(key):
+                table = manifest.tables.get(key, TableView())
+                rows = RowRange(table.uncounted_start or start, end, sum(counts.values()))
+                versions = table.list_versions()[version_index:][:1]
+                requests += [_create_request(schema, each, rows, tuple(counts), limits.get(key)) for each in versions]
+        return requests
 
     def _get_lagging_tick(self, start: Cut, shard_id: int) -> int:
         tick = start.get_tick(shard_id)
@@ -139,7 +163,7 @@ class DeltaCollector:
 
     async def _close_returning_shard(
         self, shard_id: int, tick: int, after_tick: int, tables: Collection[tuple[str, TableView]]
-    ) -> dict[str, int] | None:
+    ) -> TableCounts | None:
         """First drop the rows that expired while the shard lagged, so that no delta counts them."""
         expired = [(key, table.retained_tick) for key, table in tables if table.retained_tick > after_tick]
         if drops := [DropRows(*each, is_deferred=True, published_tick=after_tick) for each in expired]:
@@ -149,10 +173,21 @@ class DeltaCollector:
             except DraftmarkError as error:
                 logger.warning("shard %d did not drop its expired rows: %s", shard_id, error)
                 return None
-        return await self._close_shard(shard_id, tick, after_tick, _RETURN_TIMEOUT_S)
+        return await self._close_shard(shard_id, tick, after_tick, _RETURN_TIMEOUT_S, tables)
 
-    async def _close_shard(self, shard_id: int, tick: int, after_tick: int, timeout_s: float) -> dict[str, int] | None:
-        request = CloseTickRequest(shard_id, tick, after_tick)
+    async def _close_shard(
+        self,
+        shard_id: int,
+        tick: int,
+        after_tick: int,
+        timeout_s: float,
+        tables: Collection[tuple[str, TableView]] = (),
+    ) -> TableCounts | None:
+        lookup_timeout_s = timeout_s / 2 if after_tick < tick else 0.0
+        if len(self._context.topology.tables) > 1:
+            lookup_timeout_s = min(lookup_timeout_s, _LOOKUP_TIMEOUT_S)
+        ticks = {key: table.uncounted_start.get_tick(shard_id) for key, table in tables if table.uncounted_start}
+        request = CloseTickRequest(shard_id, tick, after_tick, lookup_timeout_s, ticks)
         try:
             return (await self._shard_client.call_primary(shard_id, CLOSE_TICK, request, timeout_s)).row_counts
         except DraftmarkError as error:

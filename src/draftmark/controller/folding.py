@@ -70,10 +70,11 @@ class FoldPlanner:
         if table_id not in self._views or table_id not in self._replaced_views:
             return False
         obsolete_tick, tick = get_obsolete_tick(self._views[table_id]), self._requested_ticks.get(table_id, 0)
-        ranges = (model.rows for model in self._replaced_views[table_id].models)
-        return obsolete_tick < tick and any(
-            obsolete_tick < rows.end.tick and rows.oldest_tick < tick for rows in ranges
+        replaced = self._replaced_views[table_id]
+        has_copies = any(
+            obsolete_tick < each.rows.end.tick and each.rows.oldest_tick < tick for each in replaced.models
         )
+        return obsolete_tick < tick and (has_copies or replaced.uncounted_start is not None)
 
     def is_fold_due(self, schema: TableSchema, table: TableView, tick: int) -> bool:
         if (replaced := self._replaced_views.get(schema.table_id)) is None:

@@ -26,6 +26,8 @@ def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
     for version in table.list_versions():
         if version.training_error is not None:
             return "stuck", version.training_error
+    if table.uncounted_start is not None:
+        return "behind", "inserts are refused until the shards have looked up the primary keys of the new rows"
     for version in table.list_versions():
         if version.is_behind:
             row_count = sum(

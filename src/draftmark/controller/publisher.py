@@ -262,7 +262,8 @@ class Publisher:
             # Rows that arrived meanwhile are stamped before `tick`. With a new one, the watermark is after them.
             tick, shard_ids = await self._issue_tick()
         previous, generations = self._manifest, self._get_generations()
-        cut, jobs = await self._collector.collect_deltas(previous, previous.get_cut(self._tick), tick, shard_ids)
+        start = previous.get_cut(self._tick)
+        cut, jobs, uncounted_starts = await self._collector.collect_deltas(previous, start, tick, shard_ids)
         await self._record_delay(tick)
         self._cadence.record_rows(sum(job.request.row_count for job in jobs[0].values()), time.monotonic())
         if cut.lagging_ticks.keys() != previous.lagging_shards.keys():
@@ -284,6 +285,8 @@ class Publisher:
             if tables[table_id].retained_tick < schema.dropped_tick <= tick and not cut.lagging_ticks:
                 updated = await self._apply_dropped_tick(schema, tables[table_id], shard_ids)
                 tables[table_id] = updated.record_expiry(table, tick)
+        for table_id in schemas.keys() & (tables.keys() | uncounted_starts.keys()):
+            tables[table_id] = tables.get(table_id, TableView()).set_uncounted_start(uncounted_starts.get(table_id))
         lagging_shards = {key: value or None for key, value in cut.lagging_ticks.items()}
         manifest = ViewManifest(tables, shard_ids, lagging_shards, previous.shard_generations)
         if manifest.shard_generations != generations:

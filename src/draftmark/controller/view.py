@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from draftmark.catalog.replaced_rows import get_replaced_table_id
 from draftmark.catalog.schema import TableSchema
 from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -188,6 +189,8 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     successor: "TableView | None" = None  # Replaces this view once its models are built. See `table_updater`.
     generated_columns: tuple[str, ...] = ()  # Those that all `models` have. It counts as one of the options above.
     learned_controls: tuple[ControlRecord, ...] = ()  # Likewise.
+    # Of a replaced table whose shards are still looking up keys: `models` lack its rows after this cut.
+    uncounted_start: Cut | None = None
 
     def list_controls(self) -> tuple[Control, ...]:
         return tuple([each.control for each in self.learned_controls])
@@ -210,6 +213,11 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
         is_overdue = any(record.rows.start.tick <= overdue_tick for record in deltas)
         has_excess = not self.plan or sum(each.rows.row_count for each in deltas) > 2 * self.plan.window_row_count
         return sum(record.size_bytes for record in deltas) if is_overdue and has_excess else 0
+
+    def set_uncounted_start(self, cut: Cut | None) -> "TableView":
+        if cut is None and self.uncounted_start is None:
+            return self
+        return msgspec.structs.replace(self, uncounted_start=cut, is_behind=self.is_behind or cut is not None)
 
     def list_versions(self) -> "tuple[TableView, ...]":
         return (self, self.successor) if self.successor else (self,)
@@ -365,6 +373,10 @@ class ViewManifest(msgspec.Struct, frozen=True):
     def iterate_files(self) -> Iterator[FileReference]:
         for table in self.tables.values():
             yield from table.iterate_files()
+
+    def refuses_inserts(self, table_id: str) -> bool:
+        tables = filter(None, map(self.tables.get, (table_id, get_replaced_table_id(table_id))))
+        return any(version.is_behind for table in tables for version in table.list_versions())
 
     def get_cut(self, tick: int) -> Cut:
         return Cut(tick, {shard_id: covered or 0 for shard_id, covered in self.lagging_shards.items()})

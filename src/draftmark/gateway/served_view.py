@@ -142,7 +142,8 @@ class ServedView:
         return self._lacks_own_models(table_id) or self._lacks_own_models(get_replaced_table_id(table_id))
 
     def _lacks_own_models(self, table_id: str) -> bool:
-        return table_id not in self._loaded.tables and table_id in self._loaded.manifest.tables
+        view = self._loaded.manifest.tables.get(table_id)
+        return view is not None and (table_id not in self._loaded.tables or view.uncounted_start is not None)
 
     def is_loading(self, table_id: str) -> bool:
         return not self._loaded.loading_table_ids.isdisjoint((table_id, get_replaced_table_id(table_id)))
@@ -155,7 +156,7 @@ class ServedView:
 
     def check_backlog(self, schema: TableSchema) -> None:
         """Raise OVERLOADED if the table receives rows faster than the cluster can model them."""
-        if any(version.is_behind for version in self._get_table_view(schema).list_versions()):
+        if self._loaded.manifest.refuses_inserts(schema.table_id):
             message = f'the models of table "{schema.name}" are behind its inserts; retry the batch'
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
@@ -168,6 +169,9 @@ class ServedView:
         view, replaced_view = self._get_table_view(schema), self._get_replaced_view(schema.table_id)
         if replaced_view.retained_tick > get_obsolete_tick(view):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f'the models of table "{schema.name}" are being rebuilt')
+        if replaced_view.uncounted_start is not None:
+            message = f'the shards are still looking up the primary keys of table "{schema.name}"; retry'
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         if not replaced_view.models:
             return model_set
         replaced = derive_replaced_schema(schema)

@@ -20,10 +20,15 @@ class CloseTickRequest(msgspec.Struct, frozen=True):
     shard_id: int
     tick: int
     after_tick: int
+    lookup_timeout_s: float = 0.0  # How long to wait for the lookups of primary keys.
+    # The `after_tick` of each replaced table that earlier ticks could not count. Its lookups are not awaited.
+    uncounted_ticks: dict[str, int] = {}
 
 
 class CloseTickResponse(msgspec.Struct, frozen=True):
-    row_counts: dict[str, int]  # Rows in (after_tick, tick] by table_id. Tables without such rows are absent.
+    # Rows in (after_tick, tick] by table_id. Tables without such rows are absent. A replaced table has None until the
+    # lookups through `tick` have finished.
+    row_counts: dict[str, int | None]
 
 
 class DropRowsRequest(msgspec.Struct, frozen=True):

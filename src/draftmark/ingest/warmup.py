@@ -11,7 +11,14 @@ from draftmark.ingest.hashing import SLOT_COUNT, compute_digest, compute_slots
 from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.packing.block_kernels import encode_numbers
-from draftmark.packing.segment_kernels import RowGroups, compute_ordinal, decode_cells, decode_numbers, filter_rows
+from draftmark.packing.segment_kernels import (
+    RowGroups,
+    compute_ordinal,
+    decode_cells,
+    decode_numbers,
+    filter_rows,
+    keep_listed_rows,
+)
 from draftmark.storage.column_buffers import view_column
 from draftmark.storage.row_blocks import decode_blocks
 from draftmark.storage.shard_state import TickBlock
@@ -36,6 +43,7 @@ def _compile_segment_kernels() -> None:
     flags, numbers, codes = np.empty(0, np.uint8), np.empty(0, np.int64), np.empty(0, np.int32)
     groups = RowGroups(flags, numbers, numbers, numbers, np.empty((0, 0), np.uint64), numbers, False)
     filter_rows(groups, False, 0, 0, flags, False)
+    keep_listed_rows(groups, *np.array([[0], [0], [1]]))
     decode_numbers(groups, numbers, flags)
     decode_cells(groups, 0, 1, codes, codes, flags)
     compute_ordinal(0)

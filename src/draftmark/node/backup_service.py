@@ -206,6 +206,7 @@ class _BackupService:
     async def export_rows(self, request: ExportRowsRequest) -> dict[str, int]:
         schema = request.schema
         store = await self._wait_for_store(request.shard_id, max(request.through_tick, schema.tombstone_tick))
+        await store.wait_resolved(schema, request.after_tick, request.through_tick, _CATCH_UP_TIMEOUT_S)
         if len(store.get_table_state(schema).columns) > len(schema.columns):  # Later backups would reuse the files.
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f'table "{schema.name}" has gained a column during the backup')
         names = [column.name for column in schema.columns if not column.is_dropped]

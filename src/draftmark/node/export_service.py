@@ -26,6 +26,7 @@ PAGE_BYTES = 1 << 20
 _MAX_CURSOR_COUNT = 128
 _CURSOR_TIMEOUT_S = 10.0  # The gateway reads a cursor to its end at once, whatever the speed of its client.
 _CATCH_UP_TIMEOUT_S = 0.5
+_LOOKUP_TIMEOUT_S = 5.0
 _MAX_PAGE_CHUNK_COUNT = 64  # A page of few matching rows ends early, so that each request is short.
 
 
@@ -125,7 +126,9 @@ class _ExportService:
         if len(self._cursors) >= _MAX_CURSOR_COUNT:
             raise DraftmarkError(ErrorCode.OVERLOADED, f"{self._node_id} has {_MAX_CURSOR_COUNT} exports in progress")
         try:
-            await self._host.get_store(request.shard_id).wait_closed(request.through_tick, _CATCH_UP_TIMEOUT_S)
+            store = self._host.get_store(request.shard_id)
+            await store.wait_closed(request.through_tick, _CATCH_UP_TIMEOUT_S)
+            await store.wait_resolved(request.schema, request.after_tick, request.through_tick, _LOOKUP_TIMEOUT_S)
         except DraftmarkError as error:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, error.message) from None
         return _open_cursor(request, self._host.get_store(request.shard_id))

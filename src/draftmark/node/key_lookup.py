@@ -32,14 +32,34 @@ _INDEX_STATES: WeakKeyDictionary[DataFile, _IndexState] = WeakKeyDictionary()  #
 class KeyLookup:
     """A segment gets an index once lookups have selected as many rows as it has, which is the cost of building one."""
 
-    def __init__(self, schema: TableSchema, key: PrimaryKey, rows: pa.Table) -> None:
-        self._schema, self._key, self._rows = schema, key, rows
+    def __init__(
+        self, schema: TableSchema, key: PrimaryKey, sort_column: str, rows: pa.Table, ticks: np.ndarray | None = None
+    ) -> None:
+        """`ticks`, if known, has for each of `rows` the tick of the stored rows to find."""
+        self._schema, self._key, self._sort_column, self._rows, self._ticks = schema, key, sort_column, rows, ticks
+        self.searched_row_count = 0  # In the segments whose order does not suffice to find a key.
+
+    def create_filters(self, is_selected: np.ndarray | slice = slice(None)) -> list[ColumnFilter]:
+        """Return the filter on the column that sorts the segments, unless it is text."""
+        name = self._sort_column
+        if pa.types.is_dictionary(self._rows[name].type):
+            return []
+        return [ValueFilter(name, view_integers(self._rows, name)[is_selected])]
 
     def filter_segment(self, segment: Segment, reader: SegmentReader, filters: Sequence[ColumnFilter]) -> None:
+        """`filters` starts with those of `create_filters`."""
+        if self._ticks is not None:
+            if not (is_stored := self._match_ticks(segment, self._ticks)).any():
+                reader.keep_rows(np.empty(0, np.int64))
+                return
+            narrower = self.create_filters(is_stored)
+            filters = [*narrower, *filters[len(narrower) :]]
+        for column_filter in filters:
+            reader.prune_groups(column_filter)
         state = _INDEX_STATES.setdefault(segment.file, _IndexState())
+        if state.file is not None or self._schema.time_column is None:
+            self.searched_row_count += reader.count_selected_rows()
         if state.file is not None:
-            for column_filter in filters:
-                reader.prune_groups(column_filter)
             try:
                 if reader.count_selected_rows():
                     reader.keep_rows(search_key_index(state.file, self._select_hashes(segment)))
@@ -51,6 +71,10 @@ class KeyLookup:
             state.selected_row_count += reader.count_selected_rows()
             if state.selected_row_count >= segment.row_count:
                 self._build_index(segment, reader, state)
+
+    @staticmethod
+    def _match_ticks(segment: Segment, ticks: np.ndarray) -> np.ndarray:
+        return (segment.first_tick <= ticks) & (ticks <= segment.last_tick)
 
     def _build_index(self, segment: Segment, reader: SegmentReader, state: _IndexState) -> None:
         chunks = segment.read_chunks(self._schema, self._key.columns)
@@ -70,8 +94,10 @@ class KeyLookup:
         return hashes[order], order
 
     def _select_hashes(self, segment: Segment) -> np.ndarray:
-        """Return the ascending hashes of the keys within the segment's time bounds."""
+        """Return the ascending hashes of the keys within the segment's ticks or time bounds."""
         hashes, order = self._sorted_keys
+        if self._ticks is not None:
+            return hashes[self._match_ticks(segment, self._ticks)[order]]
         if self._schema.time_column is None or (bounds := segment.info.time_bounds) is None:
             return hashes
         times = view_integers(self._rows, self._schema.time_column)

@@ -4,8 +4,8 @@ The result depends only on the log, and omits the rows that have a copy already.
 """
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import logging
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import partial
 
 import numpy as np
@@ -22,18 +22,22 @@ from draftmark.catalog.replaced_rows import (
     get_lookup_column,
 )
 from draftmark.catalog.schema import TableSchema
-from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.ingest.primary_keys import find_losing_rows, find_repeated_keys, hash_keys
 from draftmark.node.key_lookup import KeyLookup
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.storage.column_filters import ColumnFilter, ValueFilter, view_integers
 from draftmark.storage.commands import AppendReplacedRows, encode_entry
+from draftmark.storage.data_files import is_disk_error
 from draftmark.storage.row_blocks import encode_blocks
 from draftmark.storage.segments import FilterSegment, apply_filters
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 
+logger = logging.getLogger(__name__)
+
 _MAX_ENTRY_BYTES = 8 << 20  # Of decoded values.
+_INDEX_COST_RATIO = 4  # Adding a row to the table's key index costs as much as searching it so many times.
+_MIN_COSTLY_ROW_COUNT = 1 << 17  # Searching fewer rows costs less than the fixed work of that index in a tick.
 
 
 def _concatenate_rows(chunks: Iterable[pa.Table]) -> pa.Table | None:
@@ -51,7 +55,7 @@ class _Resolution:
 
     def __init__(self, store: ShardStore, table_id: str) -> None:
         self._store = store
-        self._table = store.keyed_tables[table_id]
+        self._table, self._key_index = store.keyed_tables[table_id], store.get_key_index(table_id)
         self._tick = self._table.unresolved_ticks[0]
         self._dropped_tick = max(store.get_dropped_tick(table_id), self._table.retained_tick)
         stored = store.find_stored_schema(table_id) or TableSchema("", (), table_id)  # None if all rows have expired.
@@ -59,7 +63,7 @@ class _Resolution:
         applied_count = max(self._table.applied_deletion_count, state.purged_count)
         self._pending_tombstones = [each for each in state.later_tombstones if each.number > applied_count]
         schema = widen_schema(stored, self._pending_tombstones)
-        self._key, self._lookup_column = schema.primary_key, get_lookup_column(schema)
+        self._key, self._lookup_column = schema.primary_key, get_lookup_column(schema) or ""
         self._replaced_schema = derive_replaced_schema(schema)
         columns = tuple(replace(each, expression=None) for each in schema.columns)
         self._schema = TableSchema(schema.name, columns, table_id, schema.time_column, deletion_count=applied_count)
@@ -71,7 +75,7 @@ class _Resolution:
     async def _find_copies(self) -> pa.Table | None:
         assert self._key is not None
         key, tick = self._key, self._tick
-        names = [*key.list_columns(), SEQUENCE_COLUMN, *[TICK_COLUMN] * bool(self._pending_tombstones)]
+        names = [*key.list_columns(), SEQUENCE_COLUMN, TICK_COLUMN]
         names = add_tombstone_columns(names, self._pending_tombstones)
         if (new_rows := await self._read_rows(self._schema, tick - 1, tick, names)) is None:
             return None
@@ -82,8 +86,14 @@ class _Resolution:
             rows = pa.concat_tables(filter(None, [_concatenate_rows(matches), new_rows]))
             return _concatenate_rows([rows.take(find_repeated_keys(hash_keys(key, rows)))])
 
-        lookup = await asyncio.to_thread(self._create_lookup, new_rows)
-        versions = await self._read_rows(self._schema, self._dropped_tick, tick - 1, names, *lookup, join_earlier_rows)
+        if lookup := await self._search_key_index(new_rows):
+            versions = await self._look_up_rows(lookup, tick - 1, names, [], join_earlier_rows)
+            row_count = lookup.searched_row_count
+            if self._schema.time_column is None:
+                row_count += self._store.count_unflushed_rows(self._schema.table_id)
+            self._key_index.searched_row_count += row_count * (row_count >= _MIN_COSTLY_ROW_COUNT)
+        else:
+            versions = await asyncio.to_thread(join_earlier_rows, iter(()))
         if versions is None:
             return None
         filters: list[ColumnFilter] = [ValueFilter(SEQUENCE_COLUMN, view_integers(versions, SEQUENCE_COLUMN))]
@@ -92,10 +102,51 @@ class _Resolution:
         if (losers := await asyncio.to_thread(self._select_losers, versions, copies)) is None:
             return None
         filters = [ValueFilter(SEQUENCE_COLUMN, view_integers(losers, SEQUENCE_COLUMN))]
-        key_filters, filter_segment = await asyncio.to_thread(self._create_lookup, losers)
-        if self._schema.time_column is None:  # In order of time, the sequence numbers prune row groups as well.
-            filters = key_filters + filters
-        return await self._read_rows(self._schema, self._dropped_tick, tick, None, filters, filter_segment)
+        lookup = KeyLookup(self._schema, key, self._lookup_column, losers, view_integers(losers, TICK_COLUMN))
+        return await self._look_up_rows(lookup, tick, None, filters)
+
+    async def _search_key_index(self, new_rows: pa.Table) -> KeyLookup | None:
+        """Return the lookup of the earlier rows with those keys, or None if there is none.
+
+        The table gets an index once lookups have searched its rows often enough to pay for one.
+        """
+        key = self._key
+        assert key is not None
+        index, create_lookup = self._key_index, partial(KeyLookup, self._schema, key, self._lookup_column)
+        if not index.through_tick and index.searched_row_count <= _INDEX_COST_RATIO * self._table.next_sequence:
+            return create_lookup(new_rows)
+        after_tick = max(index.through_tick, self._dropped_tick)
+        unindexed = self._store.read_rows(self._schema, after_tick, self._tick - 1, [*key.columns, TICK_COLUMN])
+
+        def search_and_add_keys() -> KeyLookup | None:
+            for rows in unindexed:
+                index.add_keys(hash_keys(key, rows), view_integers(rows, TICK_COLUMN), self._dropped_tick)
+            indices, ticks = index.find_keys(hashes := hash_keys(key, new_rows))
+            if index.through_tick < self._tick:
+                index.add_keys(hashes, view_integers(new_rows, TICK_COLUMN), self._dropped_tick)
+                index.through_tick = self._tick
+            return create_lookup(new_rows.take(indices), ticks) if len(indices) else None
+
+        try:
+            return await asyncio.to_thread(search_and_add_keys)
+        except BaseException as error:
+            index.clear_keys()
+            if not is_disk_error(error):
+                raise
+            logger.warning("discarding the key index of table %s: %s", self._schema.name, error)
+            return create_lookup(new_rows)
+
+    async def _look_up_rows(
+        self,
+        lookup: KeyLookup,
+        through_tick: int,
+        names: Sequence[str] | None,
+        filters: Sequence[ColumnFilter],
+        collect: Callable[[Iterator[pa.Table]], pa.Table | None] = _concatenate_rows,
+    ) -> pa.Table | None:
+        filters = [*await asyncio.to_thread(lookup.create_filters), *filters]
+        arguments = self._schema, self._dropped_tick, through_tick, names, filters
+        return await self._read_rows(*arguments, lookup.filter_segment, collect)
 
     async def _read_rows(
         self,
@@ -110,14 +161,6 @@ class _Resolution:
         arguments = schema, after_tick, through_tick, names
         chunks = self._store.read_rows(*arguments, column_filters=filters, filter_segment=filter_segment)
         return await asyncio.to_thread(collect, chunks)
-
-    def _create_lookup(self, rows: pa.Table) -> tuple[list[ColumnFilter], FilterSegment]:
-        """Return the filter on the column that sorts the segments, unless it is text, and the lookup by key hash."""
-        assert self._key is not None
-        name = self._lookup_column or ""
-        is_text = pa.types.is_dictionary(rows[name].type)
-        filters: list[ColumnFilter] = [] if is_text else [ValueFilter(name, view_integers(rows, name))]
-        return filters, KeyLookup(self._schema, self._key, rows).filter_segment
 
     def _select_losers(self, versions: pa.Table, copies: pa.Table | None) -> pa.Table | None:
         """A deleted row loses to any version, and needs a copy while a view may still have it."""
@@ -156,24 +199,37 @@ class _Resolution:
 
 
 class ReplacementResolver:
+    """Each table of each shard has a task, which outlives its callers, or a large tick could never finish."""
+
     def __init__(self, host: ReplicaHost) -> None:
         self._host = host
-        self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._tasks: dict[tuple[int, int], asyncio.Task[None]] = {}  # By shard id and tick.
+        self._tasks: dict[tuple[int, str], asyncio.Task[None]] = {}  # By shard id and table id.
 
-    async def resolve_ticks(self, shard_id: int, through_tick: int) -> None:
-        """The work outlives a caller's timeout, or a large tick could never finish."""
-        if self._host.get_store(shard_id).list_unresolved_tables(through_tick):
-            if (task := self._tasks.get(key := (shard_id, through_tick))) is None:
-                task = self._tasks[key] = asyncio.create_task(self._resolve_tables(shard_id, through_tick))
-                task.add_done_callback(lambda done: self._tasks.pop(key).cancelled() or done.exception())
-            await asyncio.shield(task)
+    async def resolve_ticks(
+        self, shard_id: int, through_tick: int, timeout_s: float | None = None, late_ids: Collection[str] = ()
+    ) -> None:
+        """Start the lookups of all closed ticks. Wait up to `timeout_s` for the tables that are not in `late_ids`."""
+        table_ids = self._host.get_store(shard_id).list_unresolved_tables(through_tick)
+        tasks = {table_id: self._start_task(shard_id, table_id) for table_id in table_ids}
+        if awaited := [task for table_id, task in tasks.items() if table_id not in late_ids]:
+            for task in (await asyncio.wait(awaited, timeout=timeout_s))[0]:
+                task.result()
 
-    async def _resolve_tables(self, shard_id: int, through_tick: int) -> None:
-        async with self._locks[shard_id]:
-            while table_ids := (store := self._host.get_store(shard_id)).list_unresolved_tables(through_tick):
-                resolutions = [_Resolution(store, table_id) for table_id in table_ids]
-                await gather_or_cancel(self._append_copies(shard_id, each) for each in resolutions)
+    def _start_task(self, shard_id: int, table_id: str) -> asyncio.Task[None]:
+        if (task := self._tasks.get(key := (shard_id, table_id))) is None:
+            task = self._tasks[key] = asyncio.create_task(self._resolve_table(shard_id, table_id))
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return task
+
+    async def _resolve_table(self, shard_id: int, table_id: str) -> None:
+        try:
+            while table_id in (store := self._host.get_store(shard_id)).list_unresolved_tables(store.closed_tick):
+                await self._append_copies(shard_id, _Resolution(store, table_id))
+        except Exception as error:
+            logger.warning("the key lookup of table %s on shard %d will be retried: %r", table_id, shard_id, error)
+            raise
+        finally:
+            del self._tasks[shard_id, table_id]
 
     async def _append_copies(self, shard_id: int, resolution: _Resolution) -> None:
         for entry in await resolution.build_entries():

@@ -186,7 +186,9 @@ class _ScanService:
 
     async def _wait_for_store(self, request: ScanRequest) -> ShardStore:
         try:
-            await self._host.get_store(request.shard_id).wait_closed(request.through_tick, _CATCH_UP_TIMEOUT_S)
+            store = self._host.get_store(request.shard_id)
+            await store.wait_closed(request.through_tick, _CATCH_UP_TIMEOUT_S)
+            await store.wait_resolved(request.schema, request.after_tick, request.through_tick, timeout_s=None)
         except DraftmarkError as error:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, error.message) from None
         return self._host.get_store(request.shard_id)

@@ -108,6 +108,8 @@ class ShardTrainer:
         store = self._host.get_store(request.shard_id)
         ticks = [tick for *_, tick in request.ranges] + [schema.tombstone_tick for schema in request.schemas.values()]
         await store.wait_closed(max(ticks, default=0), _CATCH_UP_TIMEOUT_S)
+        for table_id, after_tick, through_tick in request.ranges:
+            await store.wait_resolved(request.schemas[table_id], after_tick, through_tick, _CATCH_UP_TIMEOUT_S)
         functions = [open_function(store, request.schemas[table_id], *ticks) for table_id, *ticks in request.ranges]
         with QueryBudget(""):  # Stops the thread if the call is abandoned.
             future = self._count_executor.submit(contextvars.copy_context().run, lambda: [each() for each in functions])
@@ -203,6 +205,7 @@ class ShardTrainer:
     async def _open_rows(self, rows: ShardRows, deletion_count: int | None) -> Iterator[pa.Table]:
         store = self._host.get_store(rows.shard_id)
         await store.wait_closed(max(rows.through_tick, rows.schema.tombstone_tick), _CATCH_UP_TIMEOUT_S)
+        await store.wait_resolved(rows.schema, rows.after_tick, rows.through_tick, _CATCH_UP_TIMEOUT_S)
         # The merger verifies the row count, so rows that retention has dropped cannot go unnoticed.
         after_tick = max(rows.after_tick, store.get_dropped_tick(rows.schema.table_id))
         if deletion_count is not None:

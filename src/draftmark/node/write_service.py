@@ -1,5 +1,6 @@
 """The node's RPC handlers that append to a shard's log."""
 
+from draftmark.catalog.replaced_rows import get_keyed_table_id, get_replaced_table_id
 from draftmark.coordinator.context import ProcessContext
 from draftmark.ingest.messages import (
     CLOSE_TICK,
@@ -33,12 +34,15 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
 
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
         await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))
-        await resolver.resolve_ticks(request.shard_id, request.tick)
+        late_ids = set(map(get_keyed_table_id, request.uncounted_ticks))
+        await resolver.resolve_ticks(request.shard_id, request.tick, request.lookup_timeout_s, late_ids)
         await host.get_store(request.shard_id).prefetch_row_counts(request.after_tick, request.tick)
         store = host.get_store(request.shard_id)
         # The replica may have been rebuilt since the proposal returned.
         await store.wait_closed(request.tick, timeout_s=0)
-        return CloseTickResponse(store.count_rows(request.after_tick, request.tick))
+        row_counts = store.count_rows(request.after_tick, request.tick, request.uncounted_ticks)
+        unresolved_ids = map(get_replaced_table_id, store.list_unresolved_tables(request.tick))
+        return CloseTickResponse({**row_counts, **dict.fromkeys(unresolved_ids)})
 
     async def drop_rows(request: DropRowsRequest) -> DropRowsResponse:
         await host.propose(request.shard_id, encode_entry([DropRows(request.table_id, request.through_tick)]))

@@ -170,6 +170,48 @@ def filter_rows(
     _filter_groups(groups, is_double, low, high, lookup, matches_null, allocate_buffers(groups))
 
 
+@create_kernel_decorator(inline="always")
+def _find_lower_bound(values: np.ndarray, start: int, stop: int, value: int) -> int:
+    """Return the first index of the non-empty, ascending values[start:stop] with at least `value`, or else the last."""
+    count = stop - start
+    while count > 1:
+        half = count >> 1
+        start += half * (values[uint64(start + half - 1)] < value)
+        count -= half
+    return start
+
+
+@create_kernel_decorator()
+def keep_listed_rows(groups: RowGroups, listed: np.ndarray, starts: np.ndarray, stops: np.ndarray) -> None:
+    """Keep the rows with one of the ascending integers `listed`. The column has no NULLs.
+
+    Those within the bounds of row group g are listed[starts[g]:stops[g]], which is not empty.
+    """
+    buffers, kept = allocate_buffers(groups), np.empty(groups.masks.shape[1], np.uint64)
+    values = buffers.values
+    for group in groups.indices:
+        size, start, stop, mask = groups.sizes[group], starts[group], stops[group], groups.masks[group]
+        row_count, descent_count = _unpack_group(groups, group, buffers)[1], 0
+        for row in range(0 if row_count else size - 1):
+            descent_count += values[uint64(row + 1)] < values[uint64(row)]
+        kept[:] = 0
+        if row_count or descent_count or stop - start > size:
+            for row in buffers.rows[:row_count] if row_count else buffers.all_rows[:size]:
+                is_listed = listed[_find_lower_bound(listed, start, stop, values[row])] == values[row]
+                kept[row // WORD_BIT_COUNT] |= uint64(is_listed) << uint64(row % WORD_BIT_COUNT)
+        else:
+            for value in listed[start:stop]:
+                position = _find_lower_bound(values, 0, size, value)
+                while position < size and values[position] == value:
+                    kept[position // WORD_BIT_COUNT] |= uint64(1) << uint64(position % WORD_BIT_COUNT)
+                    position += 1
+        count = 0
+        for index in range(len(mask)):
+            mask[index] &= kept[index]
+            count += count_set_bits(mask[index])
+        groups.counts[group] = count
+
+
 @compile_leaf_kernel
 def encode_cells(values: np.ndarray, origin: int, step: int, cell_codes: np.ndarray, codes: np.ndarray) -> None:
     """Write the index of the cell (value - origin) // step or, if given, its entry in `cell_codes`.

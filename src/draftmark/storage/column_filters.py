@@ -38,7 +38,8 @@ class ValueFilter:
 
     def __init__(self, column: str, values: np.ndarray) -> None:
         self.column = column
-        self._values = np.sort(values)
+        values = np.sort(values)
+        self.values = values[np.append(True, values[1:] != values[:-1])[: len(values)]]  # Ascending and distinct.
         self._slot_bit_count = len(values).bit_length() + _SPARE_SLOT_BIT_COUNT
 
     def _compute_slots(self, values: np.ndarray) -> np.ndarray:
@@ -50,22 +51,20 @@ class ValueFilter:
     def _is_slot_used(self) -> np.ndarray:
         """A Bloom filter with one hash. Arrow's `is_in` would build its hash table again for each chunk."""
         is_used = np.zeros(1 << self._slot_bit_count, np.bool_)
-        is_used[self._compute_slots(self._values)] = True
+        is_used[self._compute_slots(self.values)] = True
         return is_used
 
     def match_bounds(self, minimums: np.ndarray, maximums: np.ndarray) -> np.ndarray:
-        return self._values.searchsorted(maximums, "right") > self._values.searchsorted(minimums)
+        return self.values.searchsorted(maximums, "right") > self.values.searchsorted(minimums)
 
     def match_values(self, values: np.ndarray) -> np.ndarray:
         if not (values[1:] >= values[:-1]).all():
             is_match = self._is_slot_used.take(self._compute_slots(values))
             candidates = values[indices := np.flatnonzero(is_match)]
-            is_match[indices] = self._values.take(self._values.searchsorted(candidates), mode="clip") == candidates
+            is_match[indices] = self.values.take(self.values.searchsorted(candidates), mode="clip") == candidates
             return is_match
-        listed = self._values[self._values.searchsorted(values[0]) : self._values.searchsorted(values[-1], "right")]
-        starts, stops = values.searchsorted(listed), values.searchsorted(listed, "right")
-        is_first = np.diff(stops, prepend=0) > 0  # A repeated value has the range of the previous one.
-        edges = np.column_stack([starts[is_first], stops[is_first]]).ravel()
+        listed = self.values[self.values.searchsorted(values[0]) : self.values.searchsorted(values[-1], "right")]
+        edges = np.column_stack([values.searchsorted(listed), values.searchsorted(listed, "right")]).ravel()
         return (np.arange(len(edges) + 1) % 2 == 1).repeat(np.diff(edges, prepend=0, append=len(values)))
 
 

@@ -39,13 +39,21 @@ def expand_block_ticks(blocks: Sequence[TickBlock]) -> np.ndarray:
     return np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
 
 
-def decode_blocks(schema: TableSchema, blocks: Sequence[TickBlock], column_names: Sequence[str]) -> pa.Table:
-    arrays = [decode_block_column(schema, blocks, name) for name in column_names]
-    return create_table(arrays, column_names, sum(block.row_count for block in blocks))
+def decode_blocks(
+    schema: TableSchema, blocks: Sequence[TickBlock], column_names: Sequence[str], indices: np.ndarray | None = None
+) -> pa.Table:
+    arrays = [decode_block_column(schema, blocks, name, indices) for name in column_names]
+    row_count = sum(block.row_count for block in blocks) if indices is None else len(indices)
+    return create_table(arrays, column_names, row_count)
 
 
-def decode_block_column(schema: TableSchema, blocks: Sequence[TickBlock], column_name: str) -> pa.Array:
-    """Return the new rows of `blocks` in order. A column that was appended after a block was written is NULL."""
+def decode_block_column(
+    schema: TableSchema, blocks: Sequence[TickBlock], column_name: str, indices: np.ndarray | None = None
+) -> pa.Array:
+    """Return the new rows of `blocks` in order, or those of them at `indices`.
+
+    A column that was appended after a block was written is NULL.
+    """
     column = schema.get_column(column_name)
     index = schema.columns.index(column)
     row_counts = [block.encoded_row_count for block in blocks]
@@ -53,20 +61,22 @@ def decode_block_column(schema: TableSchema, blocks: Sequence[TickBlock], column
         block.columns[index] if index < len(block.columns) else (-row_count).to_bytes(8, "little", signed=True)
         for block, row_count in zip(blocks, row_counts, strict=True)
     )
-    array = _decode_array(data, sum(row_counts), column.storage_type)
     if any(block.new_pieces for block in blocks):
         pieces = [piece for block in blocks for piece in block.new_pieces or [(block.row_count, True)]]
         piece_row_counts, is_new = zip(*pieces, strict=True)
-        array = array.filter(np.repeat(is_new, piece_row_counts))
-    return array
+        new_indices = np.flatnonzero(np.repeat(is_new, piece_row_counts))
+        indices = new_indices if indices is None else new_indices[indices]
+    return _decode_array(data, sum(row_counts), column.storage_type, indices)
 
 
-def _decode_array(data: bytes, row_count: int, storage_type: StorageType) -> pa.Array:
+def _decode_array(data: bytes, row_count: int, storage_type: StorageType, indices: np.ndarray | None) -> pa.Array:
     is_text = storage_type is StorageType.TEXT
     try:
         values, flags, text_offsets, text_bytes = decode_column(np.frombuffer(data, np.uint8), row_count, is_text)
     except ValueError as error:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, str(error)) from None
+    if indices is not None:
+        values, flags, row_count = values[indices], flags[indices], len(indices)
     null_count = row_count - np.count_nonzero(flags)
     if null_count == row_count:
         return pa.nulls(row_count, ARROW_TYPES[storage_type])
@@ -74,6 +84,10 @@ def _decode_array(data: bytes, row_count: int, storage_type: StorageType) -> pa.
     if not is_text:
         return pa.Array.from_buffers(ARROW_TYPES[storage_type], row_count, [validity, pa.py_buffer(values)], null_count)
     text_buffers = [None, pa.py_buffer(text_offsets.astype(np.int32)), pa.py_buffer(text_bytes)]
-    entries = pa.Array.from_buffers(pa.string(), len(text_offsets) - 1, text_buffers).dictionary_encode()
-    indices = pa.py_buffer(view_column(entries).values.take(values))
-    return pa.DictionaryArray.from_buffers(entries.type, row_count, [validity, indices], entries.dictionary, null_count)
+    texts = pa.Array.from_buffers(pa.string(), len(text_offsets) - 1, text_buffers)
+    if len(texts) > row_count:  # Then fewer are hashed.
+        used, values = np.unique(values, return_inverse=True)
+        texts = texts.take(used)
+    entries = texts.dictionary_encode()
+    codes = pa.py_buffer(view_column(entries).values.take(values))
+    return pa.DictionaryArray.from_buffers(entries.type, row_count, [validity, codes], entries.dictionary, null_count)

@@ -15,12 +15,12 @@ from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import ColumnValues, PackedColumn, RowChunk, decode_values
-from draftmark.packing.segment_kernels import RowGroups, compute_ordinal, filter_rows
+from draftmark.packing.segment_kernels import RowGroups, compute_ordinal, filter_rows, keep_listed_rows
 from draftmark.packing.vectors import WORD_BIT_COUNT
 from draftmark.scan.predicates import collect_columns, match_rows, match_values, order_conjuncts
 from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition, TextCondition
 from draftmark.sql.arrays import create_table
-from draftmark.storage.column_filters import ColumnFilter, view_integers
+from draftmark.storage.column_filters import ColumnFilter, ValueFilter, view_integers
 from draftmark.storage.data_files import DataFile
 from draftmark.storage.pruning import can_match
 from draftmark.storage.segment_format import FORMAT_VERSION, PAGE_BYTES, SLICE_ENTRY_COUNT, Footer
@@ -82,9 +82,15 @@ class SegmentReader:
         self._counts *= column_filter.match_bounds(*self._get_bounds(self._column_indices[column_filter.column]))
 
     def apply_filter(self, column_filter: ColumnFilter) -> None:
-        name = column_filter.column
+        name, index = column_filter.column, self._column_indices[column_filter.column]
         self.prune_groups(column_filter)
-        self._filter_decoded_rows([name], lambda rows: column_filter.match_values(view_integers(rows, name)))
+        if not isinstance(column_filter, ValueFilter):
+            self._filter_decoded_rows([name], lambda rows: column_filter.match_values(view_integers(rows, name)))
+            return
+        values, (minimums, maximums) = column_filter.values, self._get_bounds(index)
+        ranges = values.searchsorted(minimums), values.searchsorted(maximums, "right")
+        for groups in self._split_groups(self._sizes, _FILTER_VALUE_COUNT):
+            keep_listed_rows(self._read_groups(index, groups), values, *ranges)
 
     def read_chunks(
         self, column_names: Sequence[str], needs_ticks: bool, max_row_count: int

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from types import MappingProxyType
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ import pyarrow.compute as pc
 from draftmark.catalog.replaced_rows import (
     SEQUENCE_COLUMN,
     derive_replaced_schema,
+    get_keyed_table_id,
     get_replaced_table_id,
     is_replaced_table,
 )
@@ -60,6 +62,7 @@ from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
 from draftmark.storage.segments import FilterSegment, Segment, apply_filters, limit_chunk_rows
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, ShardState, TickBlock
+from draftmark.storage.table_key_index import TableKeyIndex
 from draftmark.storage.tombstones import (
     add_tombstone_columns,
     bound_deleted_rows,
@@ -123,6 +126,7 @@ class ShardStore:
         self._checkpoint = checkpoint
         self._state = checkpoint.state.copy_state()
         self._buffers: dict[str, _TableBuffer] = {}
+        self._key_indexes: dict[str, TableKeyIndex] = {}
         self._prepared_entry: tuple[memoryview, list[Command]] | None = None
         self._scrubber = Scrubber(checkpoint.state.age_us)
 
@@ -171,6 +175,9 @@ class ShardStore:
         """Return the ids of the tables that may lack copies of rows that were replaced through that closed tick."""
         tick, tables = min(through_tick, self.closed_tick), self._state.keyed_tables.items()
         return [key for key, table in tables if table.unresolved_ticks and table.unresolved_ticks[0] <= tick]
+
+    def get_key_index(self, table_id: str) -> TableKeyIndex:
+        return self._key_indexes.setdefault(table_id, TableKeyIndex(self._directory))
 
     def find_stored_schema(self, table_id: str) -> TableSchema | None:
         """Return the widest schema that rows were written with."""
@@ -228,19 +235,33 @@ class ShardStore:
                 self._notify_tick_waiters()
             elif isinstance(command, DropRows) and command.through_tick is None:
                 self._buffers.pop(command.table_id, None)
+                self._key_indexes.pop(command.table_id, None)
                 self._buffers.pop(get_replaced_table_id(command.table_id), None)
         self.applied_index = index
         self.unflushed_bytes += max(len(payload), block_bytes)
         return encode_results(results)
 
     async def wait_closed(self, tick: int, timeout_s: float) -> None:
-        """Return once `tick` is closed and resolved on this replica; raise UNAVAILABLE after `timeout_s`."""
+        """Return once `tick` is closed on this replica; raise UNAVAILABLE after `timeout_s`."""
         try:
             async with asyncio.timeout(timeout_s):
-                while self.closed_tick < tick or self.list_unresolved_tables(tick):
+                while self.closed_tick < tick:
                     await self._tick_closed.wait()
         except TimeoutError:
             message = f"shard-{self.shard_id} has closed tick {self.closed_tick} on this replica, expected {tick}"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+
+    async def wait_resolved(
+        self, schema: TableSchema, after_tick: int, through_tick: int, timeout_s: float | None
+    ) -> None:
+        """Return once this replica has the copies of replaced rows that a read of those closed ticks depends on."""
+        tick = through_tick if is_replaced_table(schema.table_id) else _get_replaced_tick(schema)
+        try:
+            async with asyncio.timeout(timeout_s):
+                while after_tick < tick and get_keyed_table_id(schema.table_id) in self.list_unresolved_tables(tick):
+                    await self._tick_closed.wait()
+        except TimeoutError:
+            message = f'shard-{self.shard_id} is still looking up the primary keys of table "{schema.name}"'
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
 
     async def prefetch_row_counts(self, after_tick: int, through_tick: int) -> None:
@@ -252,11 +273,13 @@ class ShardStore:
                     with self._detect_damage():
                         await run_disk_io(segment.count_rows, *bounds)
 
-    def count_rows(self, after_tick: int, through_tick: int) -> dict[str, int]:
+    def count_rows(
+        self, after_tick: int, through_tick: int, table_after_ticks: Mapping[str, int] = MappingProxyType({})
+    ) -> dict[str, int]:
         """Count the retained rows in (after_tick, through_tick] of each table that has any, ignoring tombstones."""
         row_counts: Counter[str] = Counter()
         for table_id in self._checkpoint.segments.keys() | self._buffers.keys():
-            retained_tick = max(after_tick, self.get_dropped_tick(table_id))
+            retained_tick = max(table_after_ticks.get(table_id, after_tick), self.get_dropped_tick(table_id))
             segments, blocks = self._select_rows(table_id, retained_tick, through_tick)
             with self._detect_damage():
                 row_counts[table_id] += sum(segment.count_rows(retained_tick, through_tick) for segment in segments)
@@ -318,9 +341,11 @@ class ShardStore:
             yield from (archive.read_records() for archive in archives)
 
     def describe_segments(self, table_id: str) -> SegmentStatistics:
-        blocks = self._buffers[table_id].unflushed if table_id in self._buffers else []
         spans = summarize_segments(self._checkpoint.segments.get(table_id, []))
-        return SegmentStatistics(spans, sum(block.row_count for block in blocks))
+        return SegmentStatistics(spans, self.count_unflushed_rows(table_id))
+
+    def count_unflushed_rows(self, table_id: str) -> int:
+        return sum(block.row_count for block in self._buffers[table_id].unflushed) if table_id in self._buffers else 0
 
     def measure_row_bytes(self, table_id: str, after_tick: int, through_tick: int) -> int:
         """Return the mean decoded size of a row in the segments that overlap (after_tick, through_tick], or 0."""
@@ -601,8 +626,10 @@ def _read_blocks(
         if not is_match.any():
             continue
         selected = [each for each in tombstones if each.through_tick >= run[0].tick]
-        rows = decode_blocks(schema, run, add_tombstone_columns(column_names, selected))
+        indices = None if is_match.all() else np.flatnonzero(is_match)
+        rows = decode_blocks(schema, run, add_tombstone_columns(column_names, selected), indices)
         if selected:
-            is_match &= find_live_rows(selected, rows, expand_block_ticks(run))
-        if is_match.any():
-            yield filter_table(rows.select(column_names), is_match)
+            is_live = find_live_rows(selected, rows, expand_block_ticks(run)[is_match])
+            rows = filter_table(rows.select(column_names), is_live)
+        if rows.num_rows:
+            yield rows
