@@ -57,6 +57,17 @@ def test_unknown_field_does_not_change_the_columns(value, expected_row, expected
     assert (list(causes), counts) == ([] if expected_row else [1], {"new": 1, **expected_counts})
 
 
+@pytest.mark.parametrize("key", ["_id", "@id", "__ID", "id %"])
+def test_unknown_field_that_resembles_a_column_is_never_stored_in_it(key):
+    values = [json.dumps(record).encode() for record in ({"id": 1, key: 7}, {key: 8, "ID": 2}, {key: 9})]
+    rows, causes, counts = decode_values(values, ignores_unknown=True)
+    assert (rows, list(causes), counts) == ([(1, None, None), (2, None, None)], [2], {key: 2})
+    assert "--field or --exclude-column" in causes[2]
+    assert decode_values(values[2:], f"id={key}", ignores_unknown=True)[0] == [(9, None, None)]
+    assert decode_values(values[2:], ignores_unknown=True, excluded_names=frozenset({key}))[0] == [(None, None, None)]
+    assert decode_values(values[2:])[0] == [(9, None, None)]
+
+
 @pytest.mark.parametrize(
     ("fields", "value", "expected_row", "expected_counts"),
     [

@@ -13,7 +13,13 @@ import pyarrow as pa
 from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import make_input_error, quote_value
-from draftmark.ingest.decoding.names import find_excluded_names, match_columns, normalize_name, spell_name
+from draftmark.ingest.decoding.names import (
+    find_excluded_names,
+    match_columns,
+    normalize_name,
+    spell_name,
+    split_prefix,
+)
 from draftmark.ingest.decoding.ndjson import Members, parse_uniform_block
 from draftmark.ingest.decoding.notation import Notation
 
@@ -79,7 +85,7 @@ class FieldSelector:
             return None
         for column in self._schema.columns:
             del key_counts[column.name]
-        if self._classify_keys(tuple(key_counts))[0]:
+        if any(map(self._find_columns, key_counts)) or self._classify_keys(tuple(key_counts))[0]:
             return None
         if (rows := parse_uniform_block(block, self._schema, ignores_unknown=True)) is not None:
             self.skipped_counts.update(key_counts)
@@ -99,14 +105,27 @@ class FieldSelector:
             self.skipped_counts[key] += 1
         return selected
 
+    def _find_columns(self, key: str) -> list[str]:
+        return [name for form, by_form in self._name_indices for name in by_form.get(form(key), ())]
+
+    def _is_other_field(self, key: str, column_names: list[str], keys: tuple[str, ...]) -> bool:
+        """Return whether `key` only resembles the columns, as `_id` does beside `id`. Alone, it is ambiguous."""
+        column_forms = set(map(split_prefix, column_names))
+        if not self._ignores_unknown or split_prefix(key) in column_forms:
+            return False
+        if column_forms.isdisjoint(map(split_prefix, keys)):
+            message = f'{quote_value(key)} may be column "{column_names[0]}" or an unknown field'
+            raise make_input_error(f"{message}; name it in --field or --exclude-column")
+        return True
+
     def _classify_keys(self, keys: tuple[str, ...]) -> tuple[list[int], list[int], list[str]]:
         """Return the indices of the keys that stay, the indices of those that start a path, and the skipped keys."""
         excluded = find_excluded_names(keys, self._schema, self._notation)
         kept_indices, skipped_keys = [], []
         for index, key in enumerate(keys):
-            names = [name for form, by_form in self._name_indices for name in by_form.get(form(key), ())]
+            names = self._find_columns(key)
             mapped_names = [name for name in ([key] if key in names else names) if name in self.column_names]
-            if key in excluded or (names and not mapped_names):
+            if key in excluded or (names and not mapped_names and not self._is_other_field(key, names, keys)):
                 kept_indices.append(index)
             elif key in self._root.children:
                 continue

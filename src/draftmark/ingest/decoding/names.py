@@ -45,7 +45,7 @@ def find_excluded_names(names: Collection[str], schema: TableSchema | None, nota
         excluded.update(matches)
     for option in notation.excluded_names - notation.found_excluded_names:
         for name in names:
-            if name not in excluded and _split_prefix(name) == _split_prefix(option):
+            if name not in excluded and split_prefix(name) == split_prefix(option):
                 notation.similar_kept_names[option] = name
     for name in names if excluded and schema is not None and notation.is_uniform else ():
         if notation.exclusion_outcomes.setdefault(name, name in excluded) != (name in excluded):
@@ -57,14 +57,14 @@ def find_excluded_names(names: Collection[str], schema: TableSchema | None, nota
 
 
 @lru_cache(maxsize=4096)
-def _split_prefix(name: str) -> tuple[str, str]:
+def split_prefix(name: str) -> tuple[str, str]:
     """Return the leading punctuation, which tells `_id` from `id`, and the spelled name."""
     return re.split(r"[^\W_]", name, maxsplit=1)[0].strip(), spell_name(name)
 
 
 def _is_respelling(name: str, option: str, schema: TableSchema | None) -> bool:
     """An input column that the table takes is excluded only by its own name, or by the name that the table has."""
-    if _split_prefix(name) != _split_prefix(option):
+    if split_prefix(name) != split_prefix(option):
         return False
     targets = [column.name for column in (schema.columns if schema else ()) if are_names_alike(column.name, name)]
     return targets in ([], [option])
