@@ -31,7 +31,7 @@ Vector = Any
 Mask = Any
 
 CACHE_LINE_BYTES = 64
-_EMPTY_BUFFER = ctypes.c_char * 0
+_DATA_OFFSET = object.__basicsize__  # Of the field `data` in an array object of NumPy's C API.
 compile_intrinsic: Any = intrinsic
 _SCALAR_TYPES = types.Float, types.Integer, types.Boolean
 _INT32, _INT64, _MASK_BITS = ir.IntType(32), ir.IntType(64), ir.IntType(LANE_COUNT)
@@ -393,14 +393,8 @@ def prefetch_range(doubles: np.ndarray, first: int, stop: int) -> None:
 
 
 def get_address(array: np.ndarray) -> int:
-    """`array` must be contiguous and writable. `array.ctypes` takes four times as long."""
-    return ctypes.addressof(_EMPTY_BUFFER.from_buffer(array.data))
-
-
-def allocate_lines(length: int, dtype: np.dtype) -> np.ndarray:
-    """Return uninitialized items that start at a cache line."""
-    memory = np.empty(length * dtype.itemsize + CACHE_LINE_BYTES, np.uint8)
-    return np.ndarray(length, dtype, memory, -get_address(memory) % CACHE_LINE_BYTES)
+    """`array.ctypes.data` takes ten times as long."""
+    return ctypes.c_int64.from_address(id(array) + _DATA_OFFSET).value
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: Any = np.float64) -> np.ndarray:

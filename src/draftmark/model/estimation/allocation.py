@@ -4,6 +4,7 @@ A first round measures each cell's variance. Later rounds solve a knapsack probl
 row. journal/budget-allocation.md has the measurements behind the constants.
 """
 
+import heapq
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -128,11 +129,28 @@ def plan_first_round(cells: np.ndarray, budget: float, is_contender: np.ndarray)
     return levels, pilot_levels
 
 
-def find_contenders(ranking: Ranking, results: np.ndarray) -> Ranking:
+@compile_kernel
+def find_rank_value(values: np.ndarray, rank: int) -> float:
+    """NaN counts as infinity. `np.partition` is slow on the many ties of groups without rows."""
+    heap = [-np.inf] * rank
+    for value in values:
+        if not value <= heap[0]:
+            heapq.heapreplace(heap, np.inf if np.isnan(value) else value)
+    return heap[0]
+
+
+@compile_kernel
+def find_contenders(ranking: Ranking, results: np.ndarray) -> np.ndarray:
+    """Return the new `is_contender`."""
     if not 0 < ranking.cell_count < len(results):
-        return ranking
-    threshold = np.partition(results[:, ranking.target, LOWER], -ranking.cell_count)[-ranking.cell_count]
-    return ranking._replace(is_contender=~(results[:, ranking.target, UPPER] < threshold))
+        return ranking.is_contender
+    lows, is_contender = np.empty(len(results)), np.empty(len(results), np.bool_)
+    for index, result in enumerate(results):
+        lows[index] = result[ranking.target, LOWER]
+    threshold = find_rank_value(lows, ranking.cell_count)
+    for index, result in enumerate(results):
+        is_contender[index] = not result[ranking.target, UPPER] < threshold
+    return is_contender
 
 
 @compile_helper

@@ -15,8 +15,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel
-from draftmark.model.vectors import allocate_lines
+from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.vectors import CACHE_LINE_BYTES
 
 ROWS, VALUES, SUM = range(3)  # The targets.
 NOISE, UNSUMMED = 3, 4  # Further totals of a feature: the variance of rounding, and the rows of tiers without sums.
@@ -99,25 +99,33 @@ class ValueColumn(NamedTuple):
     max_scaled_positive: float
 
 
-_EMPTY_CELL = np.zeros(1, CELL)
+_EMPTY_CELL, _CELL_BYTES = np.zeros(1, CELL), CELL.itemsize
 _EMPTY_CELL["extremes"] = _EMPTY_CELL["scanned_extremes"] = np.inf, -np.inf
 
 
-@compile_hot_kernel
-def _clear_cells(cells: np.ndarray) -> None:
-    for index in range(len(cells)):
-        cells[index] = _EMPTY_CELL[0]
-
-
+@compile_kernel
 def create_cells(cell_count: int) -> np.ndarray:
-    _clear_cells(cells := allocate_lines(cell_count, CELL))
+    """They start at a cache line."""
+    memory = np.empty(cell_count * _CELL_BYTES + CACHE_LINE_BYTES, np.uint8)
+    start = -np.int64(memory.ctypes.data) % CACHE_LINE_BYTES
+    cells = memory[start : start + cell_count * _CELL_BYTES].view(CELL)
+    for index in range(cell_count):
+        cells[index] = _EMPTY_CELL[0]
     return cells
 
 
+@compile_hot_kernel
 def add_cells(cells: np.ndarray, others: np.ndarray) -> None:
     """Add the resolved totals and the hard limits of `others`, which describe other rows."""
-    for name in ("resolved", "limits", "rounding"):
-        cells[name] += others[name]
-    for name in ("extremes", "scanned_extremes"):
-        cells[name][:, LOW] = np.minimum(cells[name][:, LOW], others[name][:, LOW])
-        cells[name][:, HIGH] = np.maximum(cells[name][:, HIGH], others[name][:, HIGH])
+    for index, other in enumerate(others):
+        cell = cells[index]
+        cell.rounding, cell.resolved[NOISE] = (
+            cell.rounding + other.rounding,
+            cell.resolved[NOISE] + other.resolved[NOISE],
+        )
+        for target in range(SUM + 1):
+            cell.resolved[target] += other.resolved[target]
+            for side in range(2):
+                cell.limits[target, side] += other.limits[target, side]
+        for limits, addend in ((cell.extremes, other.extremes), (cell.scanned_extremes, other.scanned_extremes)):
+            limits[LOW], limits[HIGH] = min(limits[LOW], addend[LOW]), max(limits[HIGH], addend[HIGH])

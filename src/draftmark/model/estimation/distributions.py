@@ -8,6 +8,7 @@ from draftmark.model.estimation.cell_state import HIGH, LOW, VALUES
 from draftmark.model.estimation.compiled_sources import NO_SOURCES
 from draftmark.model.estimation.intervals import MEAN, VARIANCE, solve_distance
 from draftmark.model.estimation.passes import PassRequest, run_pass
+from draftmark.model.estimation.rounds import PassSettings
 from draftmark.model.estimation.scattered_rows import MatchedRows, sum_rows
 from draftmark.model.estimation.time_windows import TimeRanges
 from draftmark.model.estimation.unread_cells import CellResults
@@ -95,7 +96,8 @@ def _bound_deviations(
         max_weighted=np.column_stack([scales, 0 * scales, max_weighted]),
     )
     unpredicted = sum_rows(squares, count_limits, np.outer(distances**2, [0, 1]))
-    request = PassRequest(NO_SOURCES, _NO_RANGES, cell_count, 0, np.empty(0, np.int64), True, unpredicted=unpredicted)
+    settings = PassSettings(cell_count, 1, True, 0.0, 0.0)
+    request = PassRequest(NO_SOURCES, _NO_RANGES, settings, np.empty(0, np.int64), {}, unpredicted)
     variances = run_pass(request, quantile, Effort()).cells.intervals[:, MEAN, :VARIANCE].T
     errors = np.abs(result.intervals[:, MEAN, 1:VARIANCE] - means[:, None]).max(1) ** 2 * ~is_complete
     counts = np.array([weight_sums, count_limits[:, VALUES, HIGH], count_limits[:, VALUES, LOW]])

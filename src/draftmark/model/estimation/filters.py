@@ -94,7 +94,7 @@ def list_code_ranges(code_mask: np.ndarray) -> np.ndarray:
 
 
 @compile_helper
-def _convert_to_number(ordinal: int, is_double: bool) -> Any:
+def convert_to_number(ordinal: int, is_double: bool) -> Any:
     return np.int64(flip_bits(ordinal)).view(np.float64) if is_double else np.float64(ordinal) + 0.0
 
 
@@ -109,13 +109,13 @@ def classify_fine_bins(bins: StoredBins, ranges: np.ndarray, has_null: bool, is_
             continue
         while first < len(ranges) and ranges[first, 1] < minimum:
             first += 1
-        length = _convert_to_number(maximum, is_double) / 2 - _convert_to_number(minimum, is_double) / 2
+        length = convert_to_number(maximum, is_double) / 2 - convert_to_number(minimum, is_double) / 2
         for low, high in ranges[first:]:
             if low > maximum:
                 break
             start, end = (
-                _convert_to_number(max(low, minimum), is_double),
-                _convert_to_number(min(high, maximum), is_double),
+                convert_to_number(max(low, minimum), is_double),
+                convert_to_number(min(high, maximum), is_double),
             )
             unit = 0.0 if is_double else 0.5
             is_inside = low <= minimum and maximum <= high

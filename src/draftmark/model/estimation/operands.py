@@ -1,15 +1,13 @@
 """What a pass knows about its operand in one synopsis, before it reads a row."""
 
-import struct
-
 import numpy as np
 
 from draftmark.catalog.storage_types import StorageType
 from draftmark.model.estimation.cell_state import ValueColumn
+from draftmark.model.estimation.compiled_sources import narrow_limits
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.expression_bounds import bound_expression
 from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL, flip_bits
 from draftmark.model.estimation.sampled_rows import NO_VALUE, Operand
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.stored_grids import ABSENT, ROUNDING_SHARE
@@ -20,7 +18,6 @@ from draftmark.sql.aggregation import Measure, RowExpression
 from draftmark.sql.expressions import FRACTIONAL_TYPES, SqlType, build_needs_exact_error
 
 _OVERFLOW_MARGIN = 16
-_MAX_EXCLUDED_FACTOR = 1e6  # A filter that excludes values so much larger leaves only rounding in the grids' sums.
 _OUTLIER_FACTOR = 100  # Outliers dominate a mean that is so many times the scale of the sizes.
 _NULL_VALUE = NO_VALUE._replace(
     width=1, scale=1.0, may_be_null=True, minimum=np.inf, maximum=-np.inf, min_match=np.inf, max_match=-np.inf
@@ -94,12 +91,22 @@ def _get_max_scaled(limits: ColumnSummary | ValueColumn) -> float:
     return max(limits.max_scaled_negative, limits.max_scaled_positive)
 
 
+def _find_rounding_limit(stored: StoredSynopsis, value: ValueColumn) -> float:
+    """Return the magnitude from which float64 rounds a sum by more than an unsampled row can add."""
+    return _get_max_scaled(value) / FRACTIONS.item(stored.level) / ROUNDING_SHARE
+
+
+def may_have_rounded_sums(stored: StoredSynopsis, value: ValueColumn) -> bool:
+    max_sum = max(-value.minimum, value.maximum) * stored.row_count
+    return value.measure >= 0 and stored.level > 0 and not max_sum <= _find_rounding_limit(stored, value)
+
+
 def find_rounded_strata(view: SynopsisView, index: int, columns: tuple[str, ...], name: str) -> np.ndarray | None:
-    """Return the mask of the strata whose sums float64 rounds by more than an unsampled row can add, if any."""
+    """Return the mask of the strata whose sums can exceed `_find_rounding_limit`, if any."""
     stored, value = view.synopses[index], view.get_shared(describe_columns, name)[index]
-    limit = _get_max_scaled(value) / FRACTIONS.item(stored.level) / ROUNDING_SHARE
-    if value.measure < 0 or not stored.level or max(-value.minimum, value.maximum) * stored.row_count <= limit:
+    if not may_have_rounded_sums(stored, value):
         return None
+    limit = _find_rounding_limit(stored, value)
     grids, masks = stored.get_stored_set(columns).grids, []
     for tier in grids.tiers:
         low, high, totals = value.minimum, value.maximum, grids.get_totals(tier)
@@ -137,12 +144,6 @@ def guess_moments(view: SynopsisView, name: str) -> tuple[float, float]:
     return total / max(count, 1), magnitude / max(count, 1)
 
 
-def _convert_limit(ordinal: int, unlimited_ordinal: int, is_integer: bool) -> float:
-    if ordinal == unlimited_ordinal:
-        return ordinal * np.inf
-    return float(ordinal) if is_integer else struct.unpack("d", struct.pack("q", flip_bits(ordinal)))[0]
-
-
 def describe_operand(view: SynopsisView, index: int, conditions: Conditions, operand: Operand) -> ValueColumn:
     """The caller must set the address of an expression."""
     if operand is None:
@@ -153,11 +154,7 @@ def describe_operand(view: SynopsisView, index: int, conditions: Conditions, ope
     value = view.get_shared(describe_columns, operand)[index]
     if (values := conditions.numbers.get(operand)) is None:
         return value
-    low, high = np.inf, -np.inf
-    if len(values.ranges):
-        low = max(value.minimum, _convert_limit(values.ranges.item(0), MIN_ORDINAL, value.is_integer))
-        high = min(value.maximum, _convert_limit(values.ranges.item(-1), MAX_ORDINAL, value.is_integer))
-    is_rounded_away = 0 < _MAX_EXCLUDED_FACTOR * max(-low, high) < max(-value.minimum, value.maximum)
+    low, high, is_rounded_away = narrow_limits(value.minimum, value.maximum, value.is_integer, values.ranges)
     measure, may_be_null = -1 if is_rounded_away else value.measure, value.may_be_null and values.has_null
     # `_replace` takes three times as long.
     return ValueColumn._make((*value[:4], measure, *value[5:7], may_be_null, *value[8:11], low, high, *value[13:]))

@@ -10,13 +10,14 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from draftmark.catalog.storage_types import ARROW_TYPES
 from draftmark.concurrency.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.model.estimation.cell_state import ValueColumn
-from draftmark.model.estimation.compiled_sources import Source, compile_sources
+from draftmark.model.estimation.compiled_sources import SourceList, create_template
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import StratumChoice
 from draftmark.model.estimation.sample_layout import SampleRows
 from draftmark.model.estimation.sample_reader import apply_filter, locate_vector
 from draftmark.model.estimation.source_table import (
     SourceTable,
+    describe_set,
     get_filters,
     get_sample,
     get_selection,
@@ -139,19 +140,21 @@ def list_rows_by_synopsis(
     min_levels: Iterable[int],
 ) -> Iterator[WeightedRows]:
     """Yield `list_rows` for `choices` of distinct synopses. The sample of each of `min_levels` is large enough."""
-    sources = [
-        Source(index, view.synopses[index], columns, strata, group_ids, conditions, NO_VALUE)
-        for index, columns, strata, group_ids, _ in choices
-    ]
-    compiled = compile_sources(view, sources, [*conditions.numbers, *conditions.code_masks], 0)
-    positions = {source.synopsis_index: position for position, source in enumerate(compiled.sources)}
-    for source, row_budget, min_level in zip(sources, row_budgets, min_levels, strict=True):
-        stored, times = source.stored, (conditions.time_ranges.item(0), conditions.time_ranges.item(-1))
+    sources = SourceList(view, [*conditions.numbers, *conditions.code_masks])
+    for index, columns, strata, group_ids, _ in choices:
+        stored_set = view.synopses[index].get_shared(describe_set, columns)
+        sources.add_source(create_template(index, NO_VALUE), stored_set, strata, group_ids, conditions)
+    compiled = sources.compile()
+    positions = {index: position for position, index in enumerate(compiled.table.sources["synopsis_index"].tolist())}
+    for source, row_budget, min_level in zip(choices, row_budgets, min_levels, strict=True):
+        stored = view.synopses[source.synopsis_index]
+        times = conditions.time_ranges.item(0), conditions.time_ranges.item(-1)
         if (position := positions.get(source.synopsis_index)) is None:
             yield WeightedRows(stored.rows, np.empty(0, np.int64), np.empty(0), np.zeros(len(source.strata)))
             continue
         table = SourceTable(compiled.table.sources[position : position + 1], *compiled.table[1:])
-        groups = np.unique(source.groups, return_inverse=True)[1] if np.count_nonzero(source.groups) else source.groups
+        groups = source.group_ids
+        groups = np.unique(groups, return_inverse=True)[1] if np.count_nonzero(groups) else groups
         levels, row_count = _choose_levels(table, groups, times, float(row_budget), stored.level, min_level)
         charge_bytes(int(_ROW_BYTES * row_count), "the sampled rows")
         yield WeightedRows(stored.rows, *_list_rows(table, levels, *times))

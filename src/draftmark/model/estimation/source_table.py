@@ -18,7 +18,8 @@ from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.jit import compile_helper
 from draftmark.model.synopsis.parts import NO_BINS
 from draftmark.model.vectors import get_address, view_array
-from draftmark.sql.expressions import build_needs_exact_error
+
+ABSENT_COLUMN, UNSAMPLED_COLUMN = 0, -1
 
 _SET_ARRAYS = {
     **dict(zip(StoredGrids._fields, (TIER, np.int64, np.float64), strict=True)),
@@ -40,6 +41,8 @@ SET = np.dtype(
         ("mean_size", np.float64),
         ("sample_rate", np.float64),
         ("code_count", np.int64),
+        ("sample_level", np.int64),
+        ("column_addresses", np.int64, 2),  # Of the COLUMN of each of its columns, or 0.
     ],
     align=True,
 )
@@ -60,6 +63,10 @@ SOURCE = np.dtype(
         ("strata_address", np.int64),
         ("groups_address", np.int64),
         ("stratum_count", np.int64),
+        ("synopsis_index", np.int64),
+        ("is_computed", np.bool_),  # Whether its value or its remainder is computed for the rows that are read.
+        ("states_address", np.int64),  # The fields of a RemainderFilter, or 0.
+        ("pass_rate", np.float64),
         *ValueColumn.__annotations__.items(),
     ],
     align=True,
@@ -106,15 +113,27 @@ def describe_set(stored: StoredSynopsis, columns: tuple[str, ...]) -> Descriptio
     )
     arrays = *grids, *runs, *sample, *strata, *stored.time_profile, np.array(used_levels), bin_counts
     code_count = stored_set.index.starts.shape[1] - 1
-    return _describe_arrays(SET, _SET_ARRAYS, arrays, stored.mean_size, stored.sample_rate, code_count)
+    addresses = [*(stored.get_shared(_describe_column, name).address for name in columns), 0, 0][:2]
+    others = stored.mean_size, stored.sample_rate, code_count, stored.level, addresses
+    return _describe_arrays(SET, _SET_ARRAYS, arrays, *others)
 
 
-def describe_filtered_column(stored: StoredSynopsis, name: str) -> Description:
-    if (column := stored.rows.columns.get(name)) is None:
-        raise build_needs_exact_error(f'the models do not have the values of column "{name}"')
+def _describe_column(stored: StoredSynopsis, name: str) -> Description:
+    column = stored.rows.columns[name]
     is_listed = name not in stored.synopsis.dictionaries or (name,) in stored.stratum_sets
     layout = column.codes.ctypes.data, column.codes.itemsize, is_listed
     return _describe_arrays(COLUMN, _COLUMN_ARRAYS, stored.bins[name], *column.encoding, *layout)
+
+
+def describe_filtered_columns(view: SynopsisView, name: str) -> Description:
+    """Describe an array with the address of each synopsis's COLUMN, or else ABSENT_COLUMN or UNSAMPLED_COLUMN."""
+    addresses = [
+        stored.get_shared(_describe_column, name).address
+        if name in stored.rows.columns
+        else (UNSAMPLED_COLUMN if name in stored.column_names else ABSENT_COLUMN)
+        for stored in view.synopses
+    ]
+    return Description(get_address(table := np.array(addresses, np.int64)), (table,))
 
 
 def describe_code_maps(view: SynopsisView, name: str) -> Description:

@@ -5,17 +5,31 @@ from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 
-from draftmark.model.estimation.compiled_sources import Source, compile_sources
+from draftmark.model.estimation.cell_state import FIRST_FILTER_FEATURE
+from draftmark.model.estimation.compiled_sources import SourceList, create_template
 from draftmark.model.estimation.computed_columns import ComputedColumns
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.filters import MAX_CONTROL_COUNT
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
-from draftmark.model.estimation.operands import check_overflow, describe_operand, find_rounded_strata, guess_moments
+from draftmark.model.estimation.operands import (
+    check_overflow,
+    describe_columns,
+    describe_operand,
+    find_rounded_strata,
+    guess_moments,
+    may_have_rounded_sums,
+)
 from draftmark.model.estimation.passes import PassRequest
-from draftmark.model.estimation.sampled_rows import Operand, require_columns
+from draftmark.model.estimation.rounds import PassSettings
+from draftmark.model.estimation.sampled_rows import NO_VALUE, Operand, require_columns
+from draftmark.model.estimation.source_table import describe_set
 from draftmark.model.estimation.store import StoredSynopsis
+from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.vectors import get_address
 from draftmark.sql.aggregation import RowExpression
+
+# Results of `create_template`, each with the mask of the set's strata that it is for, or None for all.
+_Templates = list[tuple[np.ndarray, np.ndarray | None]]
 
 
 def has_bins(stored: StoredSynopsis, name: str) -> bool:
@@ -41,43 +55,43 @@ def _has_whole_strata(grouping: Grouping, choice: StratumChoice, conditions: Con
     return bool(conditions.time_ranges[0, 0] <= start and end <= conditions.time_ranges[0, 1])
 
 
-def _omit_rounded_sums(source: Source, is_rounded: np.ndarray) -> Iterator[Source]:
-    """The sums of the strata of `source` for which `is_rounded` is true come from the sample alone."""
-    for mask, value in ((~is_rounded, source.value), (is_rounded, source.value._replace(measure=-1))):
-        if mask.any():
-            yield source._replace(strata=source.strata[mask], groups=source.groups[mask], value=value)
+def _list_common_templates(view: SynopsisView, name: str | None) -> list[_Templates]:
+    """Return those of each synopsis for the column `name`, or an empty list if they depend on the query."""
+    values = view.get_shared(describe_columns, name) if name else [NO_VALUE] * len(view.synopses)
+    return [
+        []
+        if name and (name not in stored.rows.columns or may_have_rounded_sums(stored, value))
+        else [(create_template(index, value), None)]
+        for index, (stored, value) in enumerate(zip(view.synopses, values, strict=True))
+    ]
 
 
-def _list_sources(
+def _create_null_codes(stored: StoredSynopsis) -> np.ndarray:
+    return np.zeros(len(stored.rows.ranks), np.uint8)
+
+
+def _create_templates(
     grouping: Grouping,
     choice: StratumChoice,
     conditions: Conditions,
     operand: Operand,
     computed: ComputedColumns | None,
-) -> list[Source]:
-    """Return a source for each part."""
-    view, index, columns = grouping.view, choice.synopsis_index, choice.columns
-    stored, is_rounded, null_codes, value, sources = view.synopses[index], None, None, None, list[Source]()
+) -> _Templates:
+    view, index, value, is_rounded = grouping.view, choice.synopsis_index, NO_VALUE, None
     if isinstance(operand, str):
+        stored, value = view.synopses[index], view.get_shared(describe_columns, operand)[index]
         if operand not in stored.rows.columns:
             require_columns(stored, [operand])
-            null_codes = np.zeros(len(stored.rows.ranks), np.uint8)
-        is_rounded = view.get_shared(find_rounded_strata, index, columns, operand)
-        if is_rounded is not None and _has_whole_strata(grouping, choice, conditions):
-            is_rounded = None
-    extras = (computed.remainder if conditions.remainder else None, computed.fill_buffers) if computed else (None, None)
-    for offset, own_conditions in _list_parts(grouping, choice, conditions) if choice.open_axes else [(0, conditions)]:
-        strata, groups = grouping.select_strata(choice, offset)
-        if not len(strata):
-            continue
-        if computed and isinstance(operand, RowExpression):
-            value = value or computed.bind_value(describe_operand(view, index, conditions, operand))
-        else:
-            value = describe_operand(view, index, own_conditions, operand)
-            value = value if null_codes is None else value._replace(address=get_address(null_codes))
-        source = Source(index, stored, columns, strata, groups, own_conditions, value, null_codes, *extras)
-        sources += [source] if is_rounded is None else _omit_rounded_sums(source, is_rounded[strata])
-    return sources
+            value = value._replace(address=get_address(stored.get_shared(_create_null_codes)))
+        is_rounded = view.get_shared(find_rounded_strata, index, choice.columns, operand)
+    elif computed and operand:
+        value = computed.bind_value(describe_operand(view, index, conditions, operand))
+    extras = computed is not None, computed.remainder if computed and conditions.remainder else None
+    template = create_template(index, value, *extras)
+    if is_rounded is None or _has_whole_strata(grouping, choice, conditions):
+        return [(template, None)]
+    # The sums of the rounded strata come from the sample alone.
+    return [(template, ~is_rounded), (create_template(index, value._replace(measure=-1), *extras), is_rounded)]
 
 
 def prepare_pass(
@@ -90,37 +104,37 @@ def prepare_pass(
     """Each part of `choices` becomes a filter."""
     view, open_names = grouping.view, [axis.name for choice in choices for axis in choice.open_axes]
     names, controlled = list(dict.fromkeys([*open_names, *conditions.numbers, *conditions.code_masks])), []
-    for name in names:
+    for column in names:
         for choice in choices:
-            if name not in choice.columns and has_bins(view.synopses[choice.synopsis_index], name):
-                controlled.append(name)
+            if column not in choice.columns and has_bins(view.synopses[choice.synopsis_index], column):
+                controlled.append(column)
                 break
     names, control_count = list(dict.fromkeys(controlled + names)), min(len(controlled), MAX_CONTROL_COUNT)
-    all_computed, parts = dict[int, ComputedColumns](), list[Source]()
-    expression = operand if isinstance(operand, RowExpression) else None
+    name, expression = (None, operand) if isinstance(operand, RowExpression) else (operand, None)
+    sources, common_templates = SourceList(view, names), view.get_shared(_list_common_templates, name)
+    all_computed: dict[int, ComputedColumns] = {}
     for choice in choices:
         if expression or conditions.remainder:
             all_computed[choice.synopsis_index] = ComputedColumns(view, choice, conditions, expression)
-        parts += _list_sources(grouping, choice, conditions, operand, all_computed.get(choice.synopsis_index))
-    sources = (compiled := compile_sources(view, parts, names, control_count)).sources
-    low, high, magnitude = np.inf, -np.inf, 0.0
-    for value in [source.value for source in sources if operand]:
-        low, high = min(low, value.min_match), max(high, value.max_match)
-        magnitude = max(magnitude, -value.minimum, value.maximum)
-    check_overflow(view, magnitude)
-    moments = view.get_shared(guess_moments, operand) if isinstance(operand, str) else (0.0, 0.0)
-    if expression and sources:
-        index = max((source.synopsis_index for source in sources), key=lambda index: view.synopses[index].row_count)
-        moments = all_computed[index].moments
-    # The table's mean may be far from every value that passes.
-    moments = (min(max(moments[0], low), high), min(moments[1], max(-low, high))) if low <= high else moments
-    return PassRequest(
-        compiled,
-        grouping.divide_ranges(conditions),
-        grouping.cell_count,
-        control_count,
-        np.array(sorted(targets), np.int64),
-        bool(operand),
-        *moments,
-        max(-low, high, 0.0),
-    )
+        if not (templates := common_templates[index := choice.synopsis_index]) or all_computed:
+            templates = _create_templates(grouping, choice, conditions, operand, all_computed.get(index))
+        stored_set = view.synopses[index].get_shared(describe_set, choice.columns)
+        for offset, own in _list_parts(grouping, choice, conditions) if choice.open_axes else ((0, conditions),):
+            all_strata, all_groups = strata, groups = grouping.select_strata(choice, offset)
+            for template, mask in templates:
+                if mask is not None:
+                    strata, groups = all_strata[mask[all_strata]], all_groups[mask[all_strata]]
+                if len(strata):
+                    sources.add_source(template, stored_set, strata, groups, own)
+    compiled = sources.compile(control_count, name, bool(conditions.remainder))
+    check_overflow(view, compiled.max_magnitude)
+    mean, magnitude = view.get_shared(guess_moments, name) if name else (0.0, 0.0)
+    if expression and (indices := compiled.table.sources["synopsis_index"].tolist()):
+        mean, magnitude = all_computed[max(indices, key=lambda index: view.synopses[index].row_count)].moments
+    if (low := compiled.min_match) <= (high := compiled.max_match):  # The table's mean may be far from these.
+        mean, magnitude = min(max(mean, low), high), min(magnitude, max(-low, high))
+    feature_count = FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1
+    settings = PassSettings(grouping.cell_count, feature_count, operand is not None, mean, magnitude)
+    buffer_fillers = {index: each.fill_buffers for index, each in all_computed.items()}
+    ranges = grouping.divide_ranges(conditions)
+    return PassRequest(compiled, ranges, settings, np.array(sorted(targets), np.int64), buffer_fillers)

@@ -250,14 +250,9 @@ def _fill_all_vectors(sample: ScannedSample, windows: np.ndarray, spans: np.ndar
         _fill_vectors(sample, windows[span[2]], np.int64(span[0]), np.int64(span[1]), vectors[span[3] : stop_vector])
 
 
-def list_read_rows(table: SourceTable, windows: np.ndarray, plan: ReadPlan, index: int) -> np.ndarray:
-    """Return the indices in `SampleRows` of the rows that matter to a scan of the source `index`."""
-    indices = np.empty(LANE_COUNT * (plan.starts[index + 1, 2] - plan.starts[index, 2]), np.int64)
-    return indices[: _fill_read_rows(table, windows, plan, index, indices)]
-
-
 @compile_hot_kernel
-def _fill_read_rows(table: SourceTable, windows: np.ndarray, plan: ReadPlan, index: int, indices: np.ndarray) -> int:
+def fill_read_rows(table: SourceTable, windows: np.ndarray, plan: ReadPlan, index: int, indices: np.ndarray) -> int:
+    """List the `indices` in `SampleRows` of the rows that matter to a scan of the source `index`, and count them."""
     sample, (reads, vectors, first) = get_sample(table.sources[index]), get_source_reads(plan, index)
     count = 0
     for read in reads:
