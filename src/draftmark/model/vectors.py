@@ -393,7 +393,7 @@ def prefetch_range(doubles: np.ndarray, first: int, stop: int) -> None:
 
 
 def get_address(array: np.ndarray) -> int:
-    """`array.ctypes.data` takes ten times as long."""
+    """`array` must be contiguous. `array.ctypes.data` takes ten times as long."""
     return ctypes.c_int64.from_address(id(array) + _DATA_OFFSET).value
 
 

@@ -31,7 +31,7 @@ _SAMPLE_LEVEL = 8
 
 
 def _create_model_set() -> ModelSet:
-    """The numeric columns have codes of every width."""
+    """The numeric columns have codes of every width. Two synopses reach the kernels that add scattered rows."""
     numbers = np.arange(_ROW_COUNT)
     columns = {
         "time": (ColumnType.TIMESTAMP, numbers * 1_000_000),
@@ -52,7 +52,7 @@ def _create_model_set() -> ModelSet:
     rows = pa.table({name: values for name, (_, values) in columns.items()}).cast(schema.to_arrow())
     synopsis = decode_synopsis(encode_synopsis(fit_table(schema, [lambda: [rows]], _ROW_COUNT, 0), LOSSLESS, 0))
     stored = StoredSynopsis(thin_sample(coarsen_grids(synopsis, _ROW_COUNT, FittingSettings()), _SAMPLE_LEVEL))
-    return ModelSet(schema, [unpack_arrays(bytearray(pack_arrays(stored)), StoredSynopsis, is_writable=True)[0]])
+    return ModelSet(schema, [unpack_arrays(bytearray(pack_arrays(stored)), StoredSynopsis, is_writable=True)[0]] * 2)
 
 
 def compile_model_kernels() -> None:
