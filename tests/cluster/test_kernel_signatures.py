@@ -8,7 +8,7 @@ import pytest
 from draftmark.cluster import kernel_signatures
 from draftmark.cluster.kernel_signatures import Signature, SignatureTable, read_signatures, record_signatures
 from draftmark.cluster.kernels import compile_all_kernels, compile_signature
-from draftmark.model.estimation.intervals import bound_cells
+from draftmark.model.estimation.rounds import run_rounds
 
 
 def test_recorded_signatures_include_those_of_the_warmup(tmp_path, monkeypatch):
@@ -17,7 +17,7 @@ def test_recorded_signatures_include_those_of_the_warmup(tmp_path, monkeypatch):
     record_signatures()
     table = read_signatures()
     decoded = {(pkgutil.resolve_name(item.kernel_name), table.decode_arguments(item)) for item in table.signatures}
-    assert (bound_cells, bound_cells.signatures[0]) in decoded
+    assert (run_rounds, run_rounds.signatures[0]) in decoded
 
 
 @pytest.mark.parametrize("is_aligned", [False, True])
