@@ -11,7 +11,7 @@ from draftmark.sql.aggregation import Aggregation, And, ColumnKey, GroupEstimate
 class FixedModelSet:
     """Gives every measure of one group the same (estimate, low, high), and every count the same hard limits."""
 
-    schema, models = None, ()
+    schema, models = None, ()  # Without sampled rows.
 
     def __init__(self, values, limits):
         self._interval = Interval(*(pa.array([value]) for value in values))

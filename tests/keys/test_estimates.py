@@ -49,6 +49,27 @@ def test_intervals_cover_large_corrections_on_few_lanes(tmp_path):
     run_feed(tmp_path, scenario)
 
 
+def test_sampled_rows_prove_only_the_groups_that_survive(tmp_path):
+    """Half of the lanes lose all their matching rows. No hard limit tells them from the others."""
+
+    async def scenario(feed):
+        await feed.create_table(options="time_column = 't'")
+        rows = feed.generate_rows(600_000, 0)
+        lanes, weights = rows["id"].to_numpy() % 40, rows["weight"].to_numpy()
+        rows = rows.set_column(3, "lane", pa.array(lanes.astype(str)))
+        is_replaced = np.where(lanes % 2, weights % 7 == 0, feed.random.random(len(rows)) < 0.3)
+        await feed.insert_rows(rows)
+        await feed.insert_rows(rows.set_column(5, "weight", pa.array(np.ones(len(rows), int))).filter(is_replaced))
+        sql = f"SELECT lane, COUNT(*), SUM(cost) FROM events WHERE weight IN {tuple(range(7, 1000, 7))} GROUP BY lane"
+        assert len(await feed.compare_answer(sql, "model")) == 2 * 20
+        assert await feed.count_replaced_rows() == is_replaced.sum() > 100_000
+        result = await feed.run_sql(sql, "model")
+        marks = {int(row[0].estimate): row[-1].estimate for row in list_rows(result)}
+        assert marks == {lane: bool(lane % 2) for lane in range(40)}
+
+    run_feed(tmp_path, scenario, node_count=3)
+
+
 def test_replaced_values_leave_no_false_exact_result(tmp_path):
     async def scenario(feed):
         async def read_rows(sql, mode="model"):

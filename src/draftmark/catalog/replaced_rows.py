@@ -36,6 +36,10 @@ def is_replaced_table(table_id: str) -> bool:
     return table_id.endswith(_ID_SUFFIX)
 
 
+def has_sequence_numbers(schema: TableSchema) -> bool:
+    return schema.primary_key is not None or is_replaced_table(schema.table_id)
+
+
 def derive_replaced_schema(schema: TableSchema) -> TableSchema:
     """Its own columns come first, so that ADD COLUMN only appends to it too."""
     columns = (replace(each, is_dropped=False) if each.name == TICK_COLUMN else each for each in schema.columns)

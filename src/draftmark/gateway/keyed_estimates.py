@@ -4,6 +4,7 @@ The two sets of models divide the miss rate, and their bounds combine by interva
 """
 
 import dataclasses
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from draftmark.sql.expressions import build_needs_exact_error
 _ROWS = Measure("count")
 _OPPOSITE_FUNCTIONS = {"min": "max", "max": "min"}
 _STORED_MISS_SHARE = 0.8  # The replaced rows are fewer, so their intervals can afford the larger quantile.
+_SEARCH_BUDGET_SHARES = (1 / 32, 1.0)  # Most groups have a surviving row among their first sampled ones.
 _ROUNDING_SHARE = 2.0**-44  # Of the magnitude of the terms of a sum.
 _MAX_EXACT_ERROR = 1e-10  # Relative. The models call a sum with less rounding exact.
 _MAX_INTEGER, _MAX_EXACT_INTEGER = 2.0**62, 2.0**53
@@ -96,8 +98,14 @@ class _Count(NamedTuple):
     replaced: np.ndarray  # Like `values`.
 
     def find_positive_groups(self) -> np.ndarray:
-        """SQL reads this as a proof: more stored rows certainly match than replaced rows can."""
+        """SQL reads this as a proof."""
         return self.limits[0] > 0
+
+    def add_proofs(self, is_positive: np.ndarray) -> None:
+        self.limits[0] = np.maximum(self.limits[0], is_positive)
+        np.maximum(self.values, is_positive, out=self.values)
+        self.values[2] += (self.values[1] == self.values[2]) & (self.values[2] < self.limits[1])
+        self.values[1] -= (self.values[1] == self.values[2]) & (self.values[1] > self.limits[0])
 
 
 def _subtract_counts(stored: _Side, replaced: _Side, measure: Measure) -> _Count:
@@ -195,10 +203,17 @@ def _subtract_measure(stored: _Side, replaced: _Side, measure: Measure, count: _
     return Interval(estimate, low, high, may_be_null)
 
 
+def _locate_groups(groups: GroupEstimates, others: GroupEstimates) -> np.ndarray:
+    """Return the index in `others` of each of `groups`, or -1."""
+    if not groups.keys:
+        return np.full(groups.group_count, others.group_count - 1)
+    keys = [pa.concat_arrays([other.cast(own.type), own]) for other, own in zip(others.keys, groups.keys, strict=True)]
+    return find_rows(keys, others.group_count, groups.group_count)
+
+
 def _subtract_groups(
-    aggregation: Aggregation, groups: GroupEstimates, stored: _Side, replaced: _Side
+    aggregation: Aggregation, groups: GroupEstimates, stored: _Side, replaced: _Side, counts: dict[Measure, _Count]
 ) -> GroupEstimates:
-    counts = {each: _subtract_counts(stored, replaced, each) for each in stored.intervals if each.function == "count"}
     intervals = [
         _subtract_measure(stored, replaced, each, counts[_derive_count(each)]) for each in aggregation.measures
     ]
@@ -259,13 +274,32 @@ class KeyedModelSet(ModelSet):
             [each for each in values if each.function in _OPPOSITE_FUNCTIONS], _STORED_MISS_SHARE
         )
         groups = stored_set.estimate_groups(stored_request, confidence, widening, effort)
-        keys = [
-            pa.concat_arrays([other.cast(own.type), own]) for other, own in zip(copies.keys, groups.keys, strict=True)
-        ]
         stored = _Side(stored_request, groups, np.arange(groups.group_count))
-        replaced = _Side(request, copies, find_rows(keys, copies.group_count, groups.group_count))
+        replaced = _Side(request, copies, _locate_groups(groups, copies))
         with np.errstate(all="ignore"):
-            return _subtract_groups(aggregation, groups, stored, replaced)
+            counts = {each: _subtract_counts(stored, replaced, each) for each in measures if each.function == "count"}
+            if not is_complete and self.schema.time_column:
+                self._prove_counts(aggregation, groups, counts, effort)
+            return _subtract_groups(aggregation, groups, stored, replaced, counts)
+
+    def _prove_counts(
+        self, aggregation: Aggregation, groups: GroupEstimates, counts: dict[Measure, _Count], effort: Effort
+    ) -> None:
+        """Search the sample for a row of each group that is likely, but that hard limits do not prove."""
+        stored_set, replaced_set, _ = self.parts
+        for share, measure in itertools.product(_SEARCH_BUDGET_SHARES, reversed(counts)):
+            count = counts[measure]
+            if not ((count.values[1] > 0) & ~count.find_positive_groups()).any():
+                continue
+            search_effort = effort._replace(sampled_row_budget=share * effort.sampled_row_budget)
+            try:
+                found = stored_set.find_surviving_groups(replaced_set, aggregation, measure, search_effort)
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.NEEDS_EXACT:
+                    raise
+                return  # The totals know a column that the sample lacks.
+            for each in (count, counts[_ROWS]):
+                each.add_proofs(_locate_groups(groups, found) >= 0)
 
     def explain_aggregation(self, aggregation: Aggregation, confidence: float) -> list[str]:
         stored_set, replaced_set, _ = self.parts

@@ -42,6 +42,7 @@ from draftmark.node.row_pipe import RowPipe, encode_next_chunk
 from draftmark.node.training_memory import MemoryBudget
 from draftmark.node.training_threads import count_training_slots, create_delta_executors, create_training_executor
 from draftmark.rpc import Empty
+from draftmark.storage.hidden_columns import offset_sequence_numbers
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_transfer import get_node_address
 from draftmark.storage.shard_store import ShardStore
@@ -210,4 +211,5 @@ class ShardTrainer:
         after_tick = max(rows.after_tick, store.get_dropped_tick(rows.schema.table_id))
         if deletion_count is not None:
             return store.read_deleted_rows(rows.schema, deletion_count, after_tick, rows.through_tick)
-        return store.read_rows(rows.schema, after_tick, rows.through_tick)
+        chunks = store.read_rows(rows.schema, after_tick, rows.through_tick)
+        return offset_sequence_numbers(rows.schema, rows.shard_id, chunks)

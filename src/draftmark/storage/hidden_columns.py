@@ -1,10 +1,13 @@
 """Numbers the new rows of a table with a primary key. See replaced_rows.py."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import xxhash
 
-from draftmark.catalog.replaced_rows import SEQUENCE_COLUMN, TICK_COLUMN
+from draftmark.catalog.replaced_rows import SEQUENCE_COLUMN, TICK_COLUMN, get_keyed_table_id, has_sequence_numbers
 from draftmark.catalog.schema import TableSchema
 from draftmark.packing.block_kernels import encode_numbers
 
@@ -24,3 +27,16 @@ def fill_hidden_columns(
         output, offsets, _ = encode_numbers(values, no_nulls, False, row_order, bounds)
         filled[names.index(name)] = memoryview(output[: offsets[-1]].tobytes())
     return filled
+
+
+def offset_sequence_numbers(schema: TableSchema, shard_id: int, chunks: Iterator[pa.Table]) -> Iterator[pa.Table]:
+    """Make them distinct among shards, and random, since they decide the sample. A table's id is random."""
+    if not has_sequence_numbers(schema):
+        return chunks
+    offset = xxhash.xxh3_64_intdigest(get_keyed_table_id(schema.table_id).encode(), shard_id) >> 2
+
+    def add_offset(rows: pa.Table) -> pa.Table:
+        field = rows.field(index := rows.column_names.index(SEQUENCE_COLUMN))
+        return rows.set_column(index, field, pc.add(rows[index].cast(pa.int64()), offset).cast(field.type))
+
+    return map(add_offset, chunks)

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.catalog.replaced_rows import SEQUENCE_COLUMN, has_sequence_numbers
 from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting import kernels, sampling
 from draftmark.model.fitting.bins import find_bins
@@ -131,7 +132,10 @@ class _RowFolder:
         planned_rate = sampling.compute_expected_count(self._plan.size_function.code_shares, self._planned_level or 0)
         max_count = _MAX_SAMPLE_EXCESS * planned_rate * self._code_counts.sum() + _MAX_EXCESS_ROW_COUNT
         self._level = max(self._level, sampling.choose_level(self._code_counts, max_count))
-        priorities = sampling.draw_uniforms(self._seed, builder.row_count, row_count) * inverse_sizes
+        if has_sequence_numbers(self._schema):  # A row and its copy need the same number; see surviving_rows.py.
+            priorities = sampling.derive_uniforms(read_numbers(arrays[SEQUENCE_COLUMN])[0]) * inverse_sizes
+        else:
+            priorities = sampling.draw_uniforms(self._seed, builder.row_count, row_count) * inverse_sizes
         rows, columns = np.flatnonzero(priorities < FRACTIONS[self._level]), {}
         for name in self._sample_names:
             if (name,) in builder.sets:

@@ -113,13 +113,26 @@ def _mix_bits(state: np.uint64) -> np.uint64:
     return state ^ (state >> np.uint64(31))
 
 
+@compile_helper
+def _draw_uniform(state: np.uint64) -> float:
+    return float(np.int64(_mix_bits(state) >> np.uint64(64 - _UNIFORM_BITS))) * 2.0**-_UNIFORM_BITS
+
+
 @compile_kernel
 def draw_uniforms(seed: np.uint64, first_position: int, count: int) -> np.ndarray:
     """Return the numbers in [0, 1) of `count` consecutive row positions."""
     uniforms, origin = np.empty(count), _mix_bits(seed + _GOLDEN_RATIO)
     for row in range(count):
-        bits = _mix_bits(origin + np.uint64(first_position + row) * _GOLDEN_RATIO) >> np.uint64(64 - _UNIFORM_BITS)
-        uniforms[row] = np.int64(bits) * 2.0**-_UNIFORM_BITS
+        uniforms[row] = _draw_uniform(origin + np.uint64(first_position + row) * _GOLDEN_RATIO)
+    return uniforms
+
+
+@compile_kernel
+def derive_uniforms(row_ids: np.ndarray) -> np.ndarray:
+    """Like `draw_uniforms`, for distinct positions that include a random offset."""
+    uniforms = np.empty(len(row_ids))
+    for row, row_id in enumerate(row_ids):
+        uniforms[row] = _draw_uniform(np.uint64(row_id) * _GOLDEN_RATIO)
     return uniforms
 
 

@@ -6,9 +6,11 @@ import pyarrow as pa
 from draftmark.catalog.column_types import ColumnType
 from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.fitting import files, pilots
+from draftmark.model.fitting.columns import read_numbers
 from draftmark.model.fitting.limits import FileLimits, reduce_synopsis
 from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.reports import ReportFormat, add_reports, fit_report
+from draftmark.model.fitting.sampling import derive_uniforms
 from draftmark.model.fitting.settings import FittingSettings
 
 _ROW_COUNT = 2048
@@ -34,6 +36,7 @@ def _generate_rows() -> tuple[TableSchema, pa.Table]:
 def warm_up_fitting() -> None:
     """Compile each kernel, or load it from numba's cache, by running every step of the jobs on a small table."""
     (schema, rows), settings = _generate_rows(), _SETTINGS
+    derive_uniforms(read_numbers(rows["key"].chunk(0))[0])
     pilot = pilots.Pilot(schema, settings)
     pilot.add_report(pilots.draw_pilot_report(schema, _ROW_COUNT, [rows], 0, settings))
     plan_file = pilots.create_plan_file(pilot, pilots.PlanScope(_ROW_COUNT, 1, 1), None, settings)
