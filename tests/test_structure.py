@@ -2,6 +2,7 @@
 
 import ast
 import re
+from collections import Counter
 from pathlib import Path
 
 import draftmark
@@ -61,3 +62,9 @@ def test_model_subpackages_import_only_lower_ones():
     shared_layer = 0
     assert [edge for edge in edges if layers.get(edge[0], shared_layer) <= layers[edge[1]]] == []
     assert ("estimation", "fitting") not in edges
+
+
+def test_public_class_names_are_defined_once():
+    sources = (path.read_text() for path in ROOT.rglob("*.py"))
+    counts = Counter(name for source in sources for name in re.findall(r"^class ([A-Z]\w*)", source, re.MULTILINE))
+    assert [name for name, count in counts.items() if count > 1] == []

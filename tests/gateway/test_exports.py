@@ -109,7 +109,7 @@ def test_error_after_the_first_rows_breaks_the_response(session, table):
 
 
 def test_stream_keeps_its_watermark_and_survives_a_lost_cursor(cluster, session, open_gateway, monkeypatch):
-    monkeypatch.setattr(exports, "PIECE_ROW_COUNT", 1)
+    monkeypatch.setattr(exports, "SUBSCAN_ROW_COUNT", 1)
     monkeypatch.setattr(exports, "PAGE_BYTES", 1000)
     table, read_cursor, attempts = create_rows(session), exports._Export._read_cursor, []
 

@@ -155,23 +155,23 @@ def test_without_nodes_each_gateway_enforces_the_quota_and_a_refusal_costs_nothi
     assert asyncio.run(list_outcomes()) == [True, False, True, False]
 
 
-def test_pieces_in_progress_are_limited_and_a_cancelled_one_frees_its_slot(monkeypatch):
-    async def scan_pieces():
+def test_subscans_in_progress_are_limited_and_a_cancelled_one_frees_its_slot(monkeypatch):
+    async def run_subscans():
         scan_quotas = quotas.get_scan_quotas()
 
-        async def hold_piece(deadline):
-            async with scan_quotas.hold_piece(deadline, needs_slot=True):
+        async def hold_subscan(deadline):
+            async with scan_quotas.hold_subscan(deadline, needs_slot=True):
                 started.put_nowait(None)
                 await asyncio.Event().wait()
 
         started = asyncio.Queue()
-        tasks = [asyncio.create_task(hold_piece(time.monotonic() + 1e6)) for _ in range(3)]
+        tasks = [asyncio.create_task(hold_subscan(time.monotonic() + 1e6)) for _ in range(3)]
         await started.get(), await started.get()
         with pytest.raises(DraftmarkError, match=CORES):
-            await hold_piece(nodes.now + 0.01)
+            await hold_subscan(nodes.now + 0.01)
         assert started.empty()
         tasks[0].cancel()
         await started.get()
 
     nodes = FakeNodes(monkeypatch)
-    asyncio.run(nodes.create_enforcer().run_query([Quota(b"1", "ann", CORES, 1.5)], scan_pieces))
+    asyncio.run(nodes.create_enforcer().run_query([Quota(b"1", "ann", CORES, 1.5)], run_subscans))

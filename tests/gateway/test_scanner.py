@@ -1,4 +1,4 @@
-"""Scans in many pieces, with payloads that the nodes retain, on a gateway whose thresholds are lowered."""
+"""Scans in many subscans, with payloads that the nodes retain, on a gateway whose thresholds are lowered."""
 
 import numpy as np
 import pytest
@@ -15,8 +15,8 @@ from draftmark.replication.client import ShardClient
 
 @pytest.mark.anyio
 @pytest.mark.parametrize(("has_replica_changes", "is_split"), [(False, False), (True, False), (False, True)])
-async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkeypatch, has_replica_changes, is_split):
-    monkeypatch.setattr(scanner, "_FIRST_PIECE_ROW_COUNT", 1)
+async def test_subscans_cover_each_row_once(cluster, session, open_gateway, monkeypatch, has_replica_changes, is_split):
+    monkeypatch.setattr(scanner, "_FIRST_SUBSCAN_ROW_COUNT", 1)
     monkeypatch.setattr(scanner, "_MAX_UNANNOUNCED_BYTES", 0)
     monkeypatch.setattr(scan_collectors, "_MAX_PENDING_BYTES", 0)
     call_replica, after_ticks = ShardClient.call_replica, set()

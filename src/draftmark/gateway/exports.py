@@ -1,6 +1,6 @@
 """Streams the plain rows of a query, at one watermark and in bounded memory. See journal/everyday-sql.md.
 
-A shard is read in pieces, each a range of ticks. A piece is spooled whole before any of its rows is sent, so another
+Each subscan reads a shard's range of ticks. It is spooled whole before any of its rows is sent, so another
 replica can repeat it after a failure, and a slow client holds nothing on the nodes.
 """
 
@@ -49,7 +49,7 @@ from draftmark.sql.planning.predicate_algebra import NO_ROWS
 
 MAX_EXPORT_COUNT = 32
 IDLE_TIMEOUT_S = 600.0
-PIECE_ROW_COUNT = 500_000
+SUBSCAN_ROW_COUNT = 500_000
 
 _FAN_OUT = 8
 _PAGE_TIMEOUT_S = 5.0
@@ -179,15 +179,15 @@ class _Export:
         pending = deque((shard_id, scope.after_tick) for shard_id in shard_ids if self._resolved.predicate != NO_ROWS)
         while pending:
             starts = [pending.popleft() for _ in range(min(_FAN_OUT, len(pending)))]
-            pieces = await gather_or_cancel(self._read_piece(*start) for start in starts)
-            for (shard_id, _), (spool, through_tick) in zip(starts, pieces, strict=True):
+            subscans = await gather_or_cancel(self._read_subscan(*start) for start in starts)
+            for (shard_id, _), (spool, through_tick) in zip(starts, subscans, strict=True):
                 if through_tick < scope.get_through_tick(shard_id):
                     pending.append((shard_id, through_tick))
                 async for rows in self._iterate_in_thread(spool.read_pages()):
                     if len(rows):
                         yield rows
 
-    async def _read_piece(self, shard_id: int, after_tick: int) -> tuple[Spool, int]:
+    async def _read_subscan(self, shard_id: int, after_tick: int) -> tuple[Spool, int]:
         """Return the next rows of a shard, and their last tick."""
         scope, resolved = self._scope, self._resolved
         ticks = after_tick, scope.get_through_tick(shard_id)
@@ -197,14 +197,14 @@ class _Export:
             shard_id,
             scope.get_shard_schema(shard_id),
             *ticks,
-            PIECE_ROW_COUNT,
+            SUBSCAN_ROW_COUNT,
             resolved.scan.columns,
             resolved.predicate,
             self._user_name,
         )
         with suppress(TimeoutError):
             async with (
-                self._quotas.hold_piece(time.monotonic() + self._timeout_s, True),
+                self._quotas.hold_subscan(time.monotonic() + self._timeout_s, True),
                 asyncio.timeout(self._timeout_s),
             ):
                 for _ in range(_MAX_ATTEMPT_COUNT):

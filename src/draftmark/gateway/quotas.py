@@ -1,7 +1,7 @@
 """Enforces the quotas of users and roles. See journal/quotas-and-query-log.md.
 
 Each quota is a token bucket on the nodes of the first shard. A query takes its token before it runs. A scan pays for
-each piece afterwards, and its next piece waits until the bucket has no debt.
+each subscan afterwards, and its next subscan waits until the bucket has no debt.
 """
 
 import asyncio
@@ -27,7 +27,9 @@ _BATCH_S = 0.02  # A gateway takes the queries of this time with one call, and r
 _CALL_TIMEOUT_S = 0.2
 _SUSPICION_S = 5.0
 _MAX_SCAN_COUNT = 2  # Of one quota in a gateway. Each holds a slot that other users need, also while it waits.
-_MAX_FAILED_PIECE_COST_S = 1.0  # No node reports the cost of such a piece, and it may have spent its time in a queue.
+_MAX_FAILED_SUBSCAN_COST_S = (
+    1.0  # No node reports the cost of such a subscan, and it may have spent its time in a queue.
+)
 
 
 class _BucketClient:
@@ -101,7 +103,7 @@ class _ScanAccount(_Account):
     def __init__(self, client: _BucketClient, quota: Quota) -> None:
         super().__init__(client, quota)
         self.scan_slots = asyncio.Semaphore(_MAX_SCAN_COUNT)
-        self.piece_slots = asyncio.Semaphore(math.ceil(quota.limit))
+        self.subscan_slots = asyncio.Semaphore(math.ceil(quota.limit))
         self._unreported_s = 0.0
         self._report: asyncio.Task[None] | None = None
 
@@ -131,7 +133,7 @@ class _ScanAccount(_Account):
 
 
 @dataclass
-class PieceCost:
+class SubscanCost:
     cost_s: float | None = None  # Of a node's thread. Without it, the elapsed time counts.
 
 
@@ -142,7 +144,7 @@ class ScanQuotas:
     accounts: Sequence[_ScanAccount] = ()
 
     def check_balances(self, deadline: float) -> None:
-        """Raise OVERLOADED if no piece could start by `deadline`."""
+        """Raise OVERLOADED if no subscan could start by `deadline`."""
         for account in self.accounts:
             account.check_balance(deadline)
 
@@ -156,19 +158,19 @@ class ScanQuotas:
             yield
 
     @asynccontextmanager
-    async def hold_piece(self, deadline: float, needs_slot: bool) -> AsyncIterator[PieceCost]:
+    async def hold_subscan(self, deadline: float, needs_slot: bool) -> AsyncIterator[SubscanCost]:
         async with AsyncExitStack() as stack:
             for account in self.accounts:
                 if needs_slot:
-                    await _acquire_slot(stack, account, account.piece_slots, deadline)
+                    await _acquire_slot(stack, account, account.subscan_slots, deadline)
                 await account.wait_for_balance(deadline)
-            piece, start_time = PieceCost(), time.monotonic()
+            subscan, start_time = SubscanCost(), time.monotonic()
             try:
-                yield piece
+                yield subscan
             finally:
-                elapsed_s = min(time.monotonic() - start_time, _MAX_FAILED_PIECE_COST_S)
+                elapsed_s = min(time.monotonic() - start_time, _MAX_FAILED_SUBSCAN_COST_S)
                 for account in self.accounts:
-                    account.charge_time(elapsed_s if piece.cost_s is None else piece.cost_s)
+                    account.charge_time(elapsed_s if subscan.cost_s is None else subscan.cost_s)
 
 
 async def _acquire_slot(stack: AsyncExitStack, account: _Account, slots: asyncio.Semaphore, deadline: float) -> None:

@@ -38,15 +38,15 @@ from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
 
 MAX_CONCURRENT_SHARD_COUNT = 256
 
-# A shard is scanned in pieces, so that little work is lost when its replica stalls; see journal/query-budgets.md.
-_FIRST_PIECE_ROW_COUNT = 8_000_000
-_PIECE_DURATION_S = 0.5
-_PIECE_DURATION_S_PER_BYTE = 1e-6  # Each piece returns its own groups, so large payloads call for longer pieces.
-_MAX_PIECE_GROWTH = 4
-# By default a piece is hedged only when it is far slower than expected, since a hedge doubles its cost.
+# A shard is scanned in subscans, so that little work is lost when its replica stalls; see journal/query-budgets.md.
+_FIRST_SUBSCAN_ROW_COUNT = 8_000_000
+_SUBSCAN_DURATION_S = 0.5
+_SUBSCAN_DURATION_S_PER_BYTE = 1e-6  # Each subscan returns its own groups, so large payloads call for longer subscans.
+_MAX_SUBSCAN_GROWTH = 4
+# By default a subscan is hedged only when it is far slower than expected, since a hedge doubles its cost.
 _MIN_HEDGE_AFTER_S = 0.25
 _HEDGE_AFTER_S_PER_ROW = 500e-9
-_MAX_HEDGE_DELAY_S = 0.75  # Past the planned duration of a piece.
+_MAX_HEDGE_DELAY_S = 0.75  # Past the planned duration of a subscan.
 # If a primary fails just after it closes a tick, its followers can scan that tick only after their election.
 _FAILOVER_TIMEOUT_S = 4.0
 _RETRY_DELAY_S = 0.1
@@ -125,7 +125,7 @@ class _DistributedScan:
     open_requests: dict[bytes, ScanRequest] = field(default_factory=dict)
 
 
-_Piece = tuple[ScanRequest, ScanResponse]
+_Subscan = tuple[ScanRequest, ScanResponse]
 
 
 class _FetchQueue:
@@ -150,7 +150,7 @@ class _FetchQueue:
     def list_tasks(self) -> list[asyncio.Task[memoryview]]:
         return [task for task, _ in self._fetches]
 
-    async def add_piece(self, request: ScanRequest, response: ScanResponse) -> None:
+    async def add_subscan(self, request: ScanRequest, response: ScanResponse) -> None:
         if response.payload is not None and not self._fetches:
             return await self._collector.add_payload(response.payload)
         size_bytes = response.payload_bytes if response.payload is None else 0
@@ -178,7 +178,7 @@ class ShardScanner:
         self._serves_other_estimates = serves_other_estimates
         self._scan_queue = FairQueue(8, 256, "exact queries")
         # Its length is bounded by the queries in `_scan_queue` and their concurrent shards.
-        self._piece_queue = FairQueue(1, sys.maxsize, "the pieces of exact queries")
+        self._subscan_queue = FairQueue(1, sys.maxsize, "the subscans of exact queries")
         self._merge_executor = FairExecutor(2, 256, "merges of scans")
 
     def close(self) -> None:
@@ -195,7 +195,7 @@ class ShardScanner:
     ) -> GroupEstimates:
         """Evaluate `aggregation` exactly on `shard_ids`, of whose rows about `read_share` survive pruning."""
         is_cheap = scope.row_count * len(aggregation.measures) <= _MAX_CHEAP_ROW_COUNT
-        self._piece_queue.set_slot_count(max(int(_CONTENDED_THREAD_SHARE * job.thread_count), 1))
+        self._subscan_queue.set_slot_count(max(int(_CONTENDED_THREAD_SHARE * job.thread_count), 1))
         collector = GroupCollector(scope.schema, aggregation, self._merge_executor)
         scan = _DistributedScan(
             job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2, split_ticks
@@ -254,7 +254,7 @@ class ShardScanner:
             random.Random(0).shuffle(selected)  # Consecutive shards often share a host.
         slots = asyncio.Semaphore(job.max_concurrent_shards)
 
-        async def scan_in_slot(shard_id: int, delay_s: float) -> list[_Piece]:
+        async def scan_in_slot(shard_id: int, delay_s: float) -> list[_Subscan]:
             if delay_s:
                 await asyncio.sleep(delay_s)
             async with slots:
@@ -267,9 +267,9 @@ class ShardScanner:
                 if collector.is_complete():
                     task.cancel()
                     continue
-                pieces = await task
-                while pieces and not collector.is_complete():
-                    await fetches.add_piece(*pieces.pop(0))
+                subscans = await task
+                while subscans and not collector.is_complete():
+                    await fetches.add_subscan(*subscans.pop(0))
             while not fetches.is_empty():
                 await fetches.collect_oldest()
 
@@ -292,7 +292,7 @@ class ShardScanner:
 
     async def _scan_shard(
         self, scope: RowScope, shard_id: int, scan: _DistributedScan, max_payload_bytes: int
-    ) -> list[_Piece]:
+    ) -> list[_Subscan]:
         through_tick = scope.get_through_tick(shard_id)
         split_ticks = sorted({tick for tick in scan.split_ticks if scope.after_tick < tick < through_tick})
         parts = list(pairwise([scope.after_tick, *split_ticks, through_tick]))
@@ -304,7 +304,7 @@ class ShardScanner:
             self._scan_part(scope, shard_id, scan, max_payload_bytes // len(parts), part, next(node_ids))
             for part in reversed(parts)
         )
-        return [piece for pieces in reversed(results) for piece in pieces]
+        return [subscan for subscans in reversed(results) for subscan in subscans]
 
     async def _scan_part(
         self,
@@ -314,11 +314,11 @@ class ShardScanner:
         max_payload_bytes: int,
         tick_range: tuple[int, int],
         node_id: str | None,
-    ) -> list[_Piece]:
+    ) -> list[_Subscan]:
         job, (after_tick, through_tick) = scan.job, tick_range
-        max_row_count, duration_s = int(_FIRST_PIECE_ROW_COUNT / scan.relative_row_cost), _PIECE_DURATION_S
+        max_row_count, duration_s = int(_FIRST_SUBSCAN_ROW_COUNT / scan.relative_row_cost), _SUBSCAN_DURATION_S
         max_hedge_after_s = _MIN_HEDGE_AFTER_S + _HEDGE_AFTER_S_PER_ROW * scope.row_count / len(scope.shard_ids)
-        pieces = []
+        subscans = []
         while after_tick < through_tick:
             request = ScanRequest(
                 os.urandom(16),
@@ -339,20 +339,20 @@ class ShardScanner:
             is_paced = job.is_background and request.aggregation and not scan.is_cheap
             is_paced = is_paced and self._serves_other_estimates(request.user_name)
             async with (
-                get_scan_quotas().hold_piece(job.deadline, job.is_background and not scan.is_cheap) as piece,
-                self._piece_queue.hold_slot(job.deadline) if is_paced else nullcontext(),
+                get_scan_quotas().hold_subscan(job.deadline, job.is_background and not scan.is_cheap) as subscan,
+                self._subscan_queue.hold_slot(job.deadline) if is_paced else nullcontext(),
             ):
                 response = await self._call_replicas(scan, request, hedge_after_s, node_id)
-                piece.cost_s = response.duration_s
-            pieces.append((request, response))
+                subscan.cost_s = response.duration_s
+            subscans.append((request, response))
             job.row_count += response.row_count
             job.duration_s += response.duration_s
             after_tick, node_id = response.through_tick, response.node_id
             max_payload_bytes -= len(response.payload or b"")
-            duration_s = _PIECE_DURATION_S + _PIECE_DURATION_S_PER_BYTE * response.payload_bytes
-            growth = duration_s / max(response.duration_s, duration_s / _MAX_PIECE_GROWTH)
+            duration_s = _SUBSCAN_DURATION_S + _SUBSCAN_DURATION_S_PER_BYTE * response.payload_bytes
+            growth = duration_s / max(response.duration_s, duration_s / _MAX_SUBSCAN_GROWTH)
             max_row_count = min(math.ceil(growth * max_row_count), sys.maxsize)
-        return pieces
+        return subscans
 
     async def _fetch_payload(self, scan: _DistributedScan, request: ScanRequest, response: ScanResponse) -> memoryview:
         if response.payload is None:

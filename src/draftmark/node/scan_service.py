@@ -134,7 +134,7 @@ class _ScanService:
 
     async def scan_shard(self, request: ScanRequest) -> ScanResponse:
         response = self._take_response(request.scan_id)
-        # Each replica ends a piece at its own segment's end, so the loser of a hedge may retain other rows.
+        # Each replica ends a subscan at its own segment's end, so the loser of a hedge may retain other rows.
         if response is None or response.through_tick != request.through_tick:
             response = await self._run_scan(request)
         if response.payload_bytes <= request.max_payload_bytes:

@@ -54,7 +54,7 @@ def convert_batch(batch: pa.RecordBatch, style: TextStyle, encode_cells: Callabl
     kinds, values = np.empty(shape, np.uint8), np.empty(shape, np.int64)
     data = np.empty(_bound_text_bytes(*addresses, kinds) + SLACK_BYTES, np.uint8)
     if _convert_columns(*addresses, *style, kinds, values, data):
-        pieces, size_bytes, is_remaining = [data], len(data), kinds == ENCODED
+        parts, size_bytes, is_remaining = [data], len(data), kinds == ENCODED
         for index in np.flatnonzero(is_remaining.any(axis=1)).tolist():
             column, mask = batch.column(index), is_remaining[index]
             encoded = encode_cells(index, column if mask.all() else column.filter(mask))
@@ -62,9 +62,9 @@ def convert_batch(batch: pa.RecordBatch, style: TextStyle, encode_cells: Callabl
             offsets = np.frombuffer(offset_buffer, np.int32, len(encoded) + 1, 4 * encoded.offset).astype(np.int64)
             kinds[index, mask] = TEXT if pa.types.is_string(encoded.type) else ENCODED
             values[index, mask] = (offsets[:-1] + (size_bytes - offsets[0])) << 32 | np.diff(offsets)
-            pieces.append(np.frombuffer(content or b"", np.uint8)[offsets[0] : offsets[-1]])
-            size_bytes += len(pieces[-1])
-        data = np.concatenate([*pieces, np.zeros(SLACK_BYTES, np.uint8)])
+            parts.append(np.frombuffer(content or b"", np.uint8)[offsets[0] : offsets[-1]])
+            size_bytes += len(parts[-1])
+        data = np.concatenate([*parts, np.zeros(SLACK_BYTES, np.uint8)])
     return Cells(kinds, values, view_words(data))
 
 

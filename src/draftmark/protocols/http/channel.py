@@ -33,10 +33,10 @@ class Channel:
         self.is_writing_paused = False
         self._drained.set()
 
-    def write_pieces(self, pieces: Iterable[bytes | memoryview]) -> None:
+    def write_buffers(self, buffers: Iterable[bytes | memoryview]) -> None:
         if self.transport.is_closing():
             raise ConnectionResetError("the connection is closed")
-        self.transport.writelines(pieces)
+        self.transport.writelines(buffers)
 
     async def drain_output(self) -> None:
         """Return once the write buffer is below its limit. The loss of the connection cancels the caller instead."""

@@ -206,7 +206,7 @@ class HttpConnection(asyncio.Protocol):
         channel = self._channel
         try:
             if b"expect" in request.headers and request.version == "1.1" and not request.is_complete:
-                channel.write_pieces([b"HTTP/1.1 100 Continue\r\n\r\n"])
+                channel.write_buffers([b"HTTP/1.1 100 Continue\r\n\r\n"])
             await self._answer_request(self, request)
             if not request.is_complete:
                 await self._discard_body(request)

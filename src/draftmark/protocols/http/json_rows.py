@@ -29,7 +29,7 @@ _encoder = msgspec.json.Encoder(decimal_format="number")
 
 
 def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
-    """Return the pieces of `[1,"a"],[2,"b"]`: the rows without the enclosing brackets."""
+    """Return the buffers of `[1,"a"],[2,"b"]`: the rows without the enclosing brackets."""
     for index, data_type in enumerate(table.schema.types):
         if data_type.id == _FLOAT32_ID:  # Through text, so that 1.1 does not become 1.100000023841858.
             table = table.set_column(index, "", table.column(index).cast(pa.string()).cast(pa.float64()))
@@ -37,8 +37,8 @@ def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
         rows = list(zip(*map(_list_values, table.columns), strict=True))
         return [_encoder.encode(rows)[1:-1]]
     batches = table.to_batches(max(1, _CHUNK_CELL_COUNT // table.num_columns))
-    pieces = [_encode_batch(batch) for batch in batches if batch.num_rows]
-    return [*pieces[:-1], pieces[-1][:-1]]
+    buffers = [_encode_batch(batch) for batch in batches if batch.num_rows]
+    return [*buffers[:-1], buffers[-1][:-1]]
 
 
 def compile_json_kernel() -> None:

@@ -22,7 +22,7 @@ _CHUNK_OVERHEAD_BYTES = 64
 
 
 class Response(NamedTuple):
-    pieces: Sequence[bytes | memoryview]  # Of the body.
+    buffers: Sequence[bytes | memoryview]  # Of the body.
     headers: bytes = JSON_HEADERS  # Complete lines.
     status: int = 200
 
@@ -101,9 +101,9 @@ class Request:
         return b"".join(chunks)
 
     def send_response(self, response: Response) -> None:
-        pieces, headers, status = response
-        head = self._encode_head(status, headers, b"Content-Length: %d\r\n" % sum(map(len, pieces)))
-        self.channel.write_pieces((head,) if self.method == b"HEAD" else (head, *pieces))
+        buffers, headers, status = response
+        head = self._encode_head(status, headers, b"Content-Length: %d\r\n" % sum(map(len, buffers)))
+        self.channel.write_buffers((head,) if self.method == b"HEAD" else (head, *buffers))
 
     def start_response(self, headers: bytes, content_length: int | None = None) -> None:
         """Send the head of a successful response. `write_body` and `end_response` send the rest."""
@@ -113,16 +113,16 @@ class Request:
             framing, self._is_chunked = b"Transfer-Encoding: chunked\r\n", True
         else:
             framing, self.is_last = b"", True
-        self.channel.write_pieces((self._encode_head(200, headers, framing),))
+        self.channel.write_buffers((self._encode_head(200, headers, framing),))
 
     async def write_body(self, data: bytes) -> None:
         if data and self.method != b"HEAD":
-            self.channel.write_pieces((b"%x\r\n" % len(data), data, b"\r\n") if self._is_chunked else (data,))
+            self.channel.write_buffers((b"%x\r\n" % len(data), data, b"\r\n") if self._is_chunked else (data,))
             await self.channel.drain_output()
 
     def end_response(self) -> None:
         if self._is_chunked:
-            self.channel.write_pieces((b"0\r\n\r\n",))
+            self.channel.write_buffers((b"0\r\n\r\n",))
 
     def _encode_head(self, status: int, headers: bytes, framing: bytes) -> bytes:
         self.is_response_started = True

@@ -52,7 +52,7 @@ class ResultSender:
             if headers not in bodies:
                 bodies[headers] = encode_result(result)
             response = Response(bodies[headers], headers)
-            if (body_bytes := sum(map(len, response.pieces))) <= MAX_UNCOUNTED_RESULT_BYTES:
+            if (body_bytes := sum(map(len, response.buffers))) <= MAX_UNCOUNTED_RESULT_BYTES:
                 return response
             with _hold_result(request, add_buffer_bytes(table_bytes) + body_bytes):
                 request.send_response(response)  # On a busy gateway, a second write would wait for other queries.
@@ -64,8 +64,8 @@ class ResultSender:
                     bodies[headers] = await asyncio.wrap_future(encoding)
                 holder.reserve_bytes(body_bytes := sum(map(len, bodies[headers])))
                 request.start_response(headers, body_bytes)
-                for piece in bodies[headers]:
-                    await _write_piece(request, piece, holder)
+                for buffer in bodies[headers]:
+                    await _write_buffer(request, buffer, holder)
         return None
 
     async def stream_result(
@@ -73,25 +73,25 @@ class ResultSender:
     ) -> None:
         rows = result.table
         with _hold_result(request, add_buffer_bytes(result.table_bytes)) as holder:
-            first_piece = encoder.encode_start()
+            first_buffer = encoder.encode_start()
             request.start_response(headers)
-            await _write_piece(request, first_piece, holder)
+            await _write_buffer(request, first_buffer, holder)
             while rows is not None:
-                async for piece in self._encode_in_thread(encoder.encode_table(rows)):
-                    await _write_piece(request, piece, holder)
+                async for buffer in self._encode_in_thread(encoder.encode_table(rows)):
+                    await _write_buffer(request, buffer, holder)
                 rows = await anext(result.more_rows, None) if isinstance(result, StreamedResult) else None
-            await _write_piece(request, encoder.encode_end(), holder)
+            await _write_buffer(request, encoder.encode_end(), holder)
             request.end_response()
 
-    async def _encode_in_thread(self, pieces: Iterator[bytes | memoryview]) -> AsyncIterator[bytes | memoryview]:
+    async def _encode_in_thread(self, buffers: Iterator[bytes | memoryview]) -> AsyncIterator[bytes | memoryview]:
         loop, pacer = asyncio.get_running_loop(), ThreadPacer()
 
-        def encode_piece() -> bytes | memoryview | None:
+        def encode_buffer() -> bytes | memoryview | None:
             pacer.yield_to_requests()
-            return next(pieces, None)
+            return next(buffers, None)
 
-        while (piece := await loop.run_in_executor(self._executor, encode_piece)) is not None:
-            yield piece
+        while (buffer := await loop.run_in_executor(self._executor, encode_buffer)) is not None:
+            yield buffer
 
 
 @contextmanager
@@ -104,9 +104,9 @@ def _hold_result(request: Request, size_bytes: int) -> Iterator[ResultHolder]:
         holder.release_bytes(holder.size_bytes)
 
 
-async def _write_piece(request: Request, piece: bytes | memoryview, holder: ResultHolder) -> None:
-    for start in range(0, len(piece), _WRITE_SIZE_BYTES):
-        await request.write_body(bytes(piece[start : start + _WRITE_SIZE_BYTES]))  # A view would keep `piece` alive.
+async def _write_buffer(request: Request, buffer: bytes | memoryview, holder: ResultHolder) -> None:
+    for start in range(0, len(buffer), _WRITE_SIZE_BYTES):
+        await request.write_body(bytes(buffer[start : start + _WRITE_SIZE_BYTES]))  # A view would keep `buffer` alive.
         holder.record_progress()
-        if len(piece) > _WRITE_SIZE_BYTES:
+        if len(buffer) > _WRITE_SIZE_BYTES:
             await asyncio.sleep(0)  # A write to a fast reader never yields to the event loop.
