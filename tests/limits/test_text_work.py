@@ -6,8 +6,10 @@ import pytest
 
 from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError
-from draftmark.sql.evaluation.frames import build_exact_interval, take_interval
+from draftmark.sql.evaluation import evaluator
+from draftmark.sql.evaluation.frames import Frame, build_exact_interval, take_interval
 from draftmark.sql.evaluation.letter_case import match_pattern
+from draftmark.sql.expressions import Constant, Slot, SqlType, create_call
 
 
 def test_copies_of_a_text_are_charged_before_they_are_made():
@@ -21,3 +23,19 @@ def test_pattern_matching_stops_once_the_query_is_cancelled(monkeypatch):
     with QueryBudget("ann") as budget, pytest.raises(DraftmarkError, match="cancelled"):
         monkeypatch.setattr(pc, "match_like", lambda *_: setattr(budget, "is_cancelled", True))
         match_pattern("like", texts, pattern)
+
+
+@pytest.mark.parametrize("is_encoded", [False, True])
+@pytest.mark.parametrize(("length", "repetition_count", "chunk_count"), [(2, 1, 2), (1024, 1, 16), (2, 1000, 32)])
+def test_chunks_follow_the_length_of_the_texts(monkeypatch, is_encoded, length, repetition_count, chunk_count):
+    texts, slot = pa.array(["a" * length, None] * 4096), Slot(0, SqlType.TEXT)
+    frame = Frame([build_exact_interval(texts.dictionary_encode() if is_encoded else texts)], len(texts))
+    expression = create_call("||", (slot, slot), SqlType.TEXT)
+    if repetition_count > 1:
+        constants = [Constant(text, SqlType.TEXT) for text in ("a", "a" * repetition_count)]
+        expression = create_call("replace", (expression, *constants), SqlType.TEXT)
+    chunks, evaluate_vector = [], evaluator.evaluate_vector
+    monkeypatch.setattr(evaluator, "evaluate_vector", lambda *each: chunks.append(each) or evaluate_vector(*each))
+    result = evaluator.evaluate_expression(expression, frame).estimate
+    assert result.to_pylist() == ["a" * 2 * length * repetition_count, None] * 4096
+    assert len(chunks) == chunk_count

@@ -59,6 +59,11 @@ _MONOTONIC_OPERATORS = frozenset(
 _MAX_CANCELLATION_RATIO = 1000  # A sum that is no smaller than its terms by this ratio is as precise as a scan's.
 _TOTAL_ROUNDING_SHARE = 2.0**-31  # Of a float total: 2^22 additions that all round in one direction.
 _TEXT_CHUNK_BYTES = 1 << 20  # Operations on arrays of Python strings hold the GIL, and so delay other queries.
+_MIN_TEXT_ROW_BYTES = 256  # An operation also has a cost per row.
+# No text that these return is longer than their text arguments together.
+_NON_EXPANDING_OPERATORS = frozenset(
+    {"||", "case", "substring", "split_part", "left", "right", "btrim", "ltrim", "rtrim"}
+)
 
 
 def _get_magnitude(values: np.ndarray) -> int:
@@ -353,6 +358,26 @@ def _unscale_large_integers(interval: Interval, scale: int) -> Interval | None:
     )
 
 
+def _bound_text_length(expression: Expression, frame: Frame) -> int:
+    """Return a bound on the length of each text that one row of `expression` computes, for the size of chunks."""
+    is_text = expression.type is SqlType.TEXT
+    if type(expression) is Constant:
+        return len(expression.value or "") if is_text else 0
+    if type(expression) is Slot:
+        return _measure_longest_text(frame.columns[expression.index]) if is_text else 0
+    assert type(expression) is Call
+    if is_text and expression.name not in _NON_EXPANDING_OPERATORS:
+        return MAX_CONCATENATION_LENGTH
+    return sum(_bound_text_length(argument, frame) for argument in expression.arguments)
+
+
+def _measure_longest_text(interval: Interval) -> int:
+    texts = interval.estimate.dictionary if pa.types.is_dictionary(interval.estimate.type) else interval.estimate
+    if not is_exact_interval(interval) or not pa.types.is_string(texts.type):
+        return MAX_CONCATENATION_LENGTH
+    return pc.max(pc.binary_length(texts)).as_py() or 0
+
+
 def evaluate_expression(expression: Expression, frame: Frame) -> Interval:
     if type(expression) is Slot:
         return frame.columns[expression.index]
@@ -370,7 +395,9 @@ def evaluate_expression(expression: Expression, frame: Frame) -> Interval:
         return build_exact_interval(pa.repeat(text, frame.row_count))
     if expression.type is SqlType.TEXT:
         nodes = list(walk_expression(expression))
-        row_bytes = max([MAX_CONCATENATION_LENGTH, *(len(str(node.value)) for node in nodes if type(node) is Constant)])
+        length = min(_bound_text_length(expression, frame), MAX_CONCATENATION_LENGTH)
+        constant_lengths = (len(str(node.value)) for node in nodes if type(node) is Constant)
+        row_bytes = max(_MIN_TEXT_ROW_BYTES, length, *constant_lengths)
         if (chunk_count := frame.row_count * row_bytes // _TEXT_CHUNK_BYTES) > 1:
             slot_indices = frozenset(node.index for node in nodes if type(node) is Slot)
             chunks = np.array_split(np.arange(frame.row_count), min(chunk_count, frame.row_count))
