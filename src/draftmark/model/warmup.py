@@ -7,6 +7,7 @@ from draftmark.catalog.column_types import ColumnType
 from draftmark.catalog.schema import Column, TableSchema
 from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis, encode_synopsis
 from draftmark.model.container import pack_arrays, unpack_arrays
+from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
@@ -70,3 +71,4 @@ def compile_model_kernels() -> None:
     ]
     for aggregation in aggregations:
         model_set.estimate_groups(aggregation, 0.95)
+    model_set.estimate_groups(aggregations[1], 0.95, effort=Effort(sampled_row_budget=1.0))  # It outlines the cells.

@@ -26,7 +26,7 @@ _RUN_ROUNDING = 1.4  # A cell reads whole runs, which have on average this many 
 # A cell's priority grows with the square of its matching rows up to this many, and then with their root.
 _UNIT_PRIORITY_ROW_COUNT = 20_000.0
 _MIN_PRIORITY = 0.002
-_CELL_COST = 400.0  # In sampled rows. A cell whose part of the budget is smaller keeps its hard limits.
+CELL_COST = 400.0  # In sampled rows. A cell whose part of the budget is smaller keeps its hard limits.
 _ERROR_MARGIN = 0.99
 _OPTION_COUNT = 16  # A cell can read 2 ** option times its rows again. The first option reads nothing.
 _MAX_SHORTFALL = 256.0  # No estimate counts as needing more than this multiple of its cell's sampled rows.
@@ -78,15 +78,15 @@ def _find_level(cell: Any, row_count: float) -> Any:
 
 
 @compile_helper
-def _find_cap(needs: np.ndarray, priorities: np.ndarray, budget: float) -> float:
+def find_cap(needs: np.ndarray, priorities: np.ndarray, budget: float) -> float:
     """Return the largest cap with which the sum of min(`needs`, cap * `priorities`) is within `budget`."""
     cap = budget / max(priorities.sum(), 1e-9)
     for _ in range(8):
         met_total = open_priority = 0.0
         for index in range(len(needs)):
-            is_met = needs[index] <= cap * priorities[index]
-            met_total += needs[index] if is_met else 0.0
-            open_priority += 0.0 if is_met else priorities[index]
+            need, priority = needs[index], priorities[index]
+            is_met = need <= cap * priority
+            met_total, open_priority = met_total + need * is_met, open_priority + priority * (not is_met)
         if open_priority == 0:
             break
         cap = (budget - met_total) / open_priority
@@ -94,9 +94,15 @@ def _find_cap(needs: np.ndarray, priorities: np.ndarray, budget: float) -> float
 
 
 @compile_helper
-def _compute_priority(row_count: float) -> float:
+def compute_priority(row_count: float) -> float:
     size = max(row_count, 0.0) / _UNIT_PRIORITY_ROW_COUNT
     return np.sqrt(size) if size > 1 else max(size * size, _MIN_PRIORITY)
+
+
+@compile_helper
+def guess_row_count(cell: Any) -> float:
+    """Dependent filters can match far more rows than the models expect."""
+    return np.sqrt(max(cell.model[ROWS] + cell.resolved[ROWS], 1.0) * cell.limits[ROWS, HIGH])
 
 
 @compile_kernel
@@ -107,17 +113,16 @@ def plan_first_round(cells: np.ndarray, budget: float, is_contender: np.ndarray)
     for index, cell in enumerate(cells):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
         if cell.demand and (len(is_contender) == 0 or is_contender[index]):
-            # Dependent filters can match far more rows than the models expect.
-            size = np.sqrt(max(cell.model[ROWS] + cell.resolved[ROWS], 1.0) * cell.limits[ROWS, HIGH])
-            indices[count], needs[count], priorities[count] = index, cell.supply + _CELL_COST, _compute_priority(size)
+            size = guess_row_count(cell)
+            indices[count], needs[count], priorities[count] = index, cell.supply + CELL_COST, compute_priority(size)
             count += 1
-    indices = indices[:count][_find_cap(needs[:count], priorities[:count], budget) * priorities[:count] >= _CELL_COST]
+    indices = indices[:count][find_cap(needs[:count], priorities[:count], budget) * priorities[:count] >= CELL_COST]
     needs, priorities = needs[: len(indices)], priorities[: len(indices)]
     for position, index in enumerate(indices):
         cell = cells[index]
         needs[position] = cell.supply if cell.supply <= 2 * _MAX_FIRST_ROW_COUNT else _MAX_FIRST_ROW_COUNT
-        priorities[position] = _compute_priority(cell.model[ROWS] + cell.resolved[ROWS])
-    cap = _find_cap(needs, priorities, _FIRST_ROUND_SHARE * budget)
+        priorities[position] = compute_priority(cell.model[ROWS] + cell.resolved[ROWS])
+    cap = find_cap(needs, priorities, _FIRST_ROUND_SHARE * budget)
     levels, pilot_levels = np.full(len(cells), SKIPPED), np.full(len(cells), NO_PILOT)
     for position, index in enumerate(indices):
         cell, row_count = cells[index], min(needs[position], cap * priorities[position])
@@ -191,7 +196,7 @@ def _list_options(
             share = 0.5 / min(growth, _MAX_SHORTFALL * max_factor)
             utility = _ESTIMATE_UTILITIES[_convert_to_level(share)]
             gain += _UTILITIES[_convert_to_level(share * factor)] - utility if growth else 0.0
-        costs[count] = _CELL_COST + max(factor * row_count, min(sums.row_count, cell.supply))
+        costs[count] = CELL_COST + max(factor * row_count, min(sums.row_count, cell.supply))
         if costs[count] > budget:
             break
         gains[count], count = gain / len(growths), count + 1
@@ -247,7 +252,7 @@ def plan_next_round(
         if level == SKIPPED or (len(is_contender) and not is_contender[index]):
             continue
         # A ranking is undecided until all contenders are narrow.
-        priority = 1.0 if len(is_contender) else _compute_priority(results[index, ROWS, CENTER])
+        priority = 1.0 if len(is_contender) else compute_priority(results[index, ROWS, CENTER])
         total_priority += priority
         if level:
             for position, target in enumerate(targets):

@@ -25,8 +25,6 @@ MATCH, MISMATCH = range(2)
 FIRST_FILTER_FEATURE = 2
 UNIT_ROUNDOFF = 2.0**-53
 SKIPPED = -1  # As the level of a cell whose sample is not read.
-# A cell's outline needs no sampled row. It has limits on the totals of any subset of its rows, and the models' totals.
-MAX_ROWS, MAX_SUM, MODEL_ROWS, MODEL_SUM, OUTLINE_FIELD_COUNT = range(5)
 
 # It has the size of two vectors, which `integration` adds to it.
 CELL = np.dtype(

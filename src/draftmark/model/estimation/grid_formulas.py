@@ -193,12 +193,14 @@ def integrate_strata(
     max_sum, noise, row_rate, value_rate = high_sum, high_noise, broadcast(1.0), broadcast(1.0)
     range_rows = max(_weigh(sums, _IN_TOTALS, ROWS, totals.shares), _MIN_ROW_COUNT)
     range_values = _weigh(sums, _IN_TOTALS, VALUES, totals.shares)
-    mean = _divide_or_zero(_weigh(sums, _IN_TOTALS, SUM, totals.shares), range_values)
+    range_sum = mean = select(range_values > 0, _weigh(sums, _IN_TOTALS, SUM, totals.shares), 0.0)
+    if has_bins := window.bin_level >= 0 and len(filters.steps) > 0:
+        mean = _divide_or_zero(range_sum, range_values)
     for target in range(NOISE + 1):
         features[0, target] = _weigh(sums, _IN_TOTALS, target, totals.control_shares)
     read_rows = max(range_rows, features[0, ROWS])
     for index in range(len(filters.columns)):
-        if window.bin_level < 0 or index >= len(filters.steps):
+        if not has_bins or index >= len(filters.steps):
             row_rate, value_rate = row_rate * filters.pass_rates[index], value_rate * filters.pass_rates[index]
             is_decided &= filters.columns[index].range_count == 0
             continue
@@ -225,11 +227,16 @@ def integrate_strata(
         all_rows, passing_rows, _ = _weigh_classes(sums, ROWS, bins.shares, steps)
         all_values, passing_values, _ = _weigh_classes(sums, VALUES, bins.shares, steps)
         all_sum, passing_sum, _ = _weigh_classes(sums, SUM, bins.shares, steps)
-        row_rate *= _divide_or_zero(passing_rows, all_rows)
-        value_rate *= _divide_or_zero(passing_values, all_values)
-        scaled_mean = mean * (max(passing_sum, 0.0) / passing_values * all_values / all_sum)
-        shifted_mean = mean + (passing_sum / passing_values - all_sum / all_values)
-        mean = select(passing_values > 0, select((all_sum > 0) & (value.minimum >= 0), scaled_mean, shifted_mean), mean)
+        own_rate = _divide_or_zero(passing_rows, all_rows)
+        row_rate *= own_rate
+        if window.has_sums:
+            own_rate = _divide_or_zero(passing_values, all_values)
+            passing_mean, all_mean = passing_sum / passing_values, all_sum / all_values
+            new_mean = mean + (passing_mean - all_mean)
+            if value.minimum >= 0:
+                new_mean = select(all_sum > 0, mean * (max(passing_mean, 0.0) / all_mean), new_mean)
+            mean = select(passing_values > 0, new_mean, mean)
+        value_rate *= own_rate
         possible_rows, possible_sum = _sum_possible(sums, ROWS), _sum_possible(sums, SUM)
         possible_noise, is_smaller = _sum_possible(sums, NOISE), possible_rows < high_rows
         high_rows, high_values = (
@@ -277,7 +284,7 @@ def integrate_strata(
         is_exact = (excess == 0) & (margin == 0)
         low_limit = max(low_limit, high_sum - margin - excess_values * max(maximum, 0.0))
         high_limit = min(high_limit, high_sum + margin - excess_values * min(minimum, 0.0))
-        margin = 2 * _NOISE_LIMIT * math.sqrt(noise) if len(filters.steps) else margin
+        margin = 2 * _NOISE_LIMIT * math.sqrt(noise) if has_bins else margin * (2 if len(filters.steps) else 1)
         low_limit = select(is_exact, high_sum, select(minimum >= 0, max(low_limit, min_sum - margin), low_limit))
         high_limit = select(is_exact, high_sum, select(minimum >= 0, min(high_limit, max_sum + margin), high_limit))
     outputs[2 * ROWS + LOW], outputs[2 * ROWS + HIGH] = low_rows, high_rows
@@ -295,7 +302,7 @@ def integrate_strata(
     outputs[IS_OPEN] = select((excess != 0) | (has_values & (value.address != 0 and not window.has_sums)), 1.0, 0.0)
     outputs[GUESSED_ROWS], outputs[GUESSED_VALUES] = range_rows * row_rate, range_values * value_rate
     outputs[GUESSED_SUM], outputs[RANGE_ROWS], outputs[READ_ROWS] = (
-        range_values * value_rate * mean,
+        (range_values * mean if has_bins else range_sum) * value_rate,
         range_rows,
         read_rows,
     )

@@ -9,10 +9,6 @@ from draftmark.model.estimation.cell_state import (
     CELL,
     HIGH,
     LOW,
-    MAX_ROWS,
-    MAX_SUM,
-    MODEL_ROWS,
-    MODEL_SUM,
     NOISE,
     ROWS,
     SUM,
@@ -40,6 +36,12 @@ from draftmark.model.estimation.grid_formulas import (
     SUMS_SHAPE,
     GridReader,
     integrate_strata,
+)
+from draftmark.model.estimation.outline_state import (
+    RANKING_FIELD_COUNT,
+    add_outline,
+    fill_outline_addends,
+    fill_ranking_addends,
 )
 from draftmark.model.estimation.source_table import (
     Selection,
@@ -77,6 +79,7 @@ from draftmark.model.vectors import (
 )
 
 _MAX_CONSECUTIVE_SPAN = 3 * LANE_COUNT  # Selected strata that are further apart are gathered into one vector.
+_GATHERED_LANES = np.arange(LANE_COUNT, dtype=np.uint32)
 _SUMS_BYTES, _FEATURES_BYTES, _OUTPUTS_BYTES = (
     VECTOR_BYTES * math.prod(each) for each in (SUMS_SHAPE, FEATURES_SHAPE, [OUTPUT_COUNT])
 )
@@ -143,11 +146,23 @@ def _add_bin_features(window: Any, features: np.ndarray, cell: Any, totals: np.n
 
 
 @compile_helper
-def _add_outline(window: Any, outputs: np.ndarray, outline: np.ndarray) -> None:
-    outline[MAX_ROWS] += outputs[2 * ROWS + HIGH]
-    outline[MAX_SUM] += outputs[2 * SUM + HIGH] + outputs[ROUNDING]
-    outline[MODEL_SUM] += outputs[GUESSED_SUM] if window.has_sums else 0.0
-    outline[MODEL_ROWS] += outputs[GUESSED_ROWS]
+def _add_rankings(addends: int, lanes: np.ndarray, groups: np.ndarray, origin: int, stride: int) -> None:
+    """Add the `lanes` of the vectors at `addends` to the ranking outlines at `origin` + `groups` * `stride`."""
+    values = view_array(addends, 0.0, (RANKING_FIELD_COUNT, LANE_COUNT))
+    for index, lane in enumerate(lanes):
+        outline = view_array(origin + groups[index] * stride, 0.0, (RANKING_FIELD_COUNT,))
+        for field in range(RANKING_FIELD_COUNT):
+            outline[field] += values[field, lane]
+
+
+@compile_helper
+def _add_outlines(addends: int, lanes: np.ndarray, groups: np.ndarray, origin: int, stride: int) -> None:
+    """The same for full outlines, with `addends` by lane. It prefetches those of the following `groups`."""
+    for index, lane in enumerate(lanes):
+        following = origin + groups[np.uint64(min(index + LANE_COUNT, len(groups) - 1))] * stride
+        for line in range(0, VECTOR_BYTES, CACHE_LINE_BYTES):
+            prefetch_far(following + line)
+        add_outline(addends + lane * VECTOR_BYTES, origin + groups[index] * stride)
 
 
 @compile_helper
@@ -192,14 +207,14 @@ def _integrate_source(
         view_array(outputs, broadcast(0.0), (OUTPUT_COUNT,)),
     )
     feature_lanes = view_array(features, 0.0, (FEATURES_SHAPE[0], FEATURES_SHAPE[1], LANE_COUNT))
-    output_lanes = view_array(outputs, 0.0, (OUTPUT_COUNT, LANE_COUNT))
     addend_vectors, cell_addends = allocate_stack(_ADDENDS_BYTES), allocate_stack(_ADDENDS_BYTES)
     addends = view_array(addend_vectors, broadcast(0.0), (2 * LANE_COUNT,))
     for field in range(len(addends)):
         addends[field] = broadcast(0.0)
     (strata, groups), has_filter = selection[:2], False
     is_outline, offsets = len(outlines) > 0, view_array(allocate_stack(VECTOR_BYTES), np.uint32, (LANE_COUNT,))
-    is_unfiltered = selection.sample_rate < 1 and not is_outline  # A complete sample is more exact than rounded sums.
+    is_ranking = is_outline and outlines.shape[1] == RANKING_FIELD_COUNT
+    is_unfiltered = selection.sample_rate < 1 and not is_ranking  # A complete sample is more exact than rounded sums.
     for index, column in enumerate(filters.columns):
         has_filter |= column.range_count > 0 and index < len(filters.steps)
         is_unfiltered &= column.range_count == 0
@@ -236,31 +251,33 @@ def _integrate_source(
                 reader = GridReader(
                     np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered, next_offset
                 )
-                if not integrate_strata(reader, filters, value, tier, window, stratum, not is_outline, scratch):
+                if not integrate_strata(reader, filters, value, tier, window, stratum, not is_ranking, scratch):
+                    continue
+                lanes = _GATHERED_LANES[:count] if is_gathered else offsets[:count]
+                if is_outline:
+                    origin = np.int64(outlines.ctypes.data) + time_group * outlines.strides[0]
+                    targets = lanes, groups[first_index:stop], origin, ranges.group_count * outlines.strides[0]
+                    if is_ranking:
+                        fill_ranking_addends(value.address != 0, window, scratch[2], addends)
+                        _add_rankings(addend_vectors, *targets)
+                    else:
+                        fill_outline_addends(selection, window, scratch[2], addends)
+                        transpose_vectors(addend_vectors, cell_addends, VECTOR_BYTES)
+                        _add_outlines(cell_addends, *targets)
                     continue
                 occupied_lanes, open_lanes = (
                     pack_mask(scratch[2][2 * ROWS + HIGH] != 0),
                     pack_mask(scratch[2][IS_OPEN] != 0),
                 )
-                if not is_outline:
-                    _fill_addends(selection, window, scratch[2], scratch[1], addends)
-                    for half in range(2):
-                        transpose_vectors(
-                            addend_vectors + half * LANE_COUNT * VECTOR_BYTES,
-                            cell_addends + half * VECTOR_BYTES,
-                            _CELL_BYTES,
-                        )
-                for item_index in range(count):
-                    position, offset = np.uint64(first_index + item_index), offsets[np.uint64(item_index)]
-                    lane, cell = (
-                        item_index if is_gathered else offset,
-                        np.uint64(groups[position] * ranges.group_count + time_group),
-                    )
+                _fill_addends(selection, window, scratch[2], scratch[1], addends)
+                for half in range(2):
+                    vectors = addend_vectors + half * LANE_COUNT * VECTOR_BYTES
+                    transpose_vectors(vectors, cell_addends + half * VECTOR_BYTES, _CELL_BYTES)
+                for item_index, lane in enumerate(lanes):
                     if not occupied_lanes >> lane & 1:
                         continue
-                    if is_outline:
-                        _add_outline(window, output_lanes[:, np.uint64(lane)], outlines[cell])
-                        continue
+                    offset = offsets[np.uint64(item_index)]
+                    cell = np.uint64(groups[np.uint64(first_index + item_index)] * ranges.group_count + time_group)
                     next_group = groups[np.uint64(min(first_index + item_index + LANE_COUNT, stop - 1))]
                     next_cell = next_group * ranges.group_count + time_group
                     for line in range(0, _CELL_BYTES, CACHE_LINE_BYTES):
@@ -277,7 +294,7 @@ def _integrate_source(
                     _add_cell(
                         cell_addends + lane * _CELL_BYTES, np.int64(cells.ctypes.data) + np.int64(cell) * _CELL_BYTES
                     )
-            window_count += 1
+            window_count += not is_outline
     return window_count, slice_count
 
 
@@ -292,7 +309,7 @@ def integrate_grids(
 ) -> None:
     """Add to `cells`, and fill `unresolved`. `keep_active_cells` completes `feature_totals` [cell, feature, total].
 
-    If there are `outlines` [cell, OUTLINE_FIELD_COUNT], add only to those.
+    If there are `outlines` [cell, field] of either kind, add only to those. That needs one window and no slice.
     """
     counts, starts = (np.int64(0), np.int64(0)), unresolved.starts
     for index, source in enumerate(table.sources):

@@ -5,13 +5,14 @@ from collections.abc import Collection
 import numpy as np
 
 from draftmark.model.estimation.allocation import Effort, Ranking
-from draftmark.model.estimation.cell_state import add_cells
+from draftmark.model.estimation.cell_state import SUM, add_cells
 from draftmark.model.estimation.conditions import Conditions
 from draftmark.model.estimation.grouping import Grouping, StratumChoice
+from draftmark.model.estimation.outlines import run_outlined_pass
 from draftmark.model.estimation.passes import PassResult, run_pass
 from draftmark.model.estimation.sampled_rows import Operand
 from draftmark.model.estimation.scattered_rows import DECODED_ROW_COST, scatter_rows, share_row_budget
-from draftmark.model.estimation.sources import has_bins, prepare_pass
+from draftmark.model.estimation.sources import has_bins, has_whole_strata, prepare_pass
 from draftmark.model.estimation.stratum_choice import MAX_FILTERED_PART_COUNT
 from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.sql.aggregation import RowExpression
@@ -57,4 +58,8 @@ def estimate_cells(
         unpredicted = cells, residuals
     if conditions.remainder or isinstance(operand, RowExpression):
         effort = effort._replace(sampled_row_budget=effort.sampled_row_budget / DECODED_ROW_COST)
-    return run_pass(request._replace(unpredicted=unpredicted) if unpredicted else request, quantile, effort, ranking)
+    if unpredicted:
+        return run_pass(request._replace(unpredicted=unpredicted), quantile, effort, ranking)
+    if max(targets, default=0) >= SUM and all(has_whole_strata(grouping, each, conditions) for each in filtered):
+        return run_pass(request, quantile, effort, ranking)  # Outlines would select every cell with a rounded sum.
+    return run_outlined_pass(request, quantile, effort, ranking)

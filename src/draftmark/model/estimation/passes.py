@@ -8,10 +8,9 @@ import numpy as np
 
 from draftmark.concurrency.query_budget import charge_bytes, check_budget
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking, find_contenders
-from draftmark.model.estimation.cell_state import CELL, OUTLINE_FIELD_COUNT, RESIDUALS, SLICE
+from draftmark.model.estimation.cell_state import CELL, RESIDUALS, SLICE
 from draftmark.model.estimation.compiled_sources import CompiledSources
-from draftmark.model.estimation.integration import integrate_grids
-from draftmark.model.estimation.rounds import INTERRUPTED, PassSettings, create_slices, run_rounds
+from draftmark.model.estimation.rounds import INTERRUPTED, PassSettings, run_rounds
 from draftmark.model.estimation.time_windows import WINDOW, TimeRanges
 from draftmark.model.estimation.unread_cells import CellResults, create_results
 
@@ -33,16 +32,6 @@ class PassResult(NamedTuple):
     cells: CellResults
     read_row_count: float
     ranking: Ranking  # For the query's further passes.
-
-
-def outline_cells(request: PassRequest) -> np.ndarray:
-    """Return [cell, OUTLINE_FIELD_COUNT], at a fraction of the cost of a pass."""
-    (compiled, ranges), outlines = request[:2], np.zeros((request.settings.cell_count, OUTLINE_FIELD_COUNT))
-    if len(outlines):
-        charge_bytes(len(ranges.groups) * compiled.tier_count * WINDOW.itemsize, "the ranges of time")
-        slices = create_slices(compiled.table.sources, len(ranges.groups), True)
-        integrate_grids(compiled.table, ranges, slices, _NO_CELLS[0], np.empty((0, 0, 0)), outlines)
-    return outlines
 
 
 def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ranking = NO_RANKING) -> PassResult:

@@ -46,7 +46,7 @@ def _list_parts(grouping: Grouping, choice: StratumChoice, conditions: Condition
         yield offset, own_conditions
 
 
-def _has_whole_strata(grouping: Grouping, choice: StratumChoice, conditions: Conditions) -> bool:
+def has_whole_strata(grouping: Grouping, choice: StratumChoice, conditions: Conditions) -> bool:
     """Return whether each cell has all rows of its strata, and thus their largest values."""
     is_divided = grouping.time_axis or choice.open_axes or conditions.numbers or conditions.remainder
     if is_divided or conditions.code_masks.keys() - choice.columns or len(conditions.time_ranges) != 1:
@@ -88,7 +88,7 @@ def _create_templates(
         value = computed.bind_value(describe_operand(view, index, conditions, operand))
     extras = computed is not None, computed.remainder if computed and conditions.remainder else None
     template = create_template(index, value, *extras)
-    if is_rounded is None or _has_whole_strata(grouping, choice, conditions):
+    if is_rounded is None or has_whole_strata(grouping, choice, conditions):
         return [(template, None)]
     # The sums of the rounded strata come from the sample alone.
     return [(template, ~is_rounded), (create_template(index, value._replace(measure=-1), *extras), is_rounded)]

@@ -1,21 +1,21 @@
 """The largest groups of a count or a sum: skips groups by upper bounds, and selects the values of an identifier."""
 
-import heapq
 from dataclasses import replace
 
 import msgspec
 import numpy as np
 
 from draftmark.catalog.storage_types import StorageType
+from draftmark.model.estimation.allocation import find_rank_value
 from draftmark.model.estimation.answers import concatenate_groups
 from draftmark.model.estimation.axes import MAX_DENSE_VALUE_COUNT
-from draftmark.model.estimation.cell_state import MAX_ROWS, MAX_SUM, MODEL_ROWS, MODEL_SUM
 from draftmark.model.estimation.conditions import compile_conditions
 from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import add_distances, shrink_miss_rate
 from draftmark.model.estimation.operands import can_be_null, choose_operand, describe_operand
-from draftmark.model.estimation.passes import outline_cells
+from draftmark.model.estimation.outline_state import RANKING_GUESS, RANKING_LIMIT
+from draftmark.model.estimation.outlines import outline_ranking
 from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows_by_synopsis
 from draftmark.model.estimation.scattered_rows import (
     DECODED_ROW_COST,
@@ -48,17 +48,18 @@ def _take_largest_cells(grouping: Grouping, values: np.ndarray) -> np.ndarray:
 def _outline_groups(grouping: Grouping, name: str | None) -> tuple[np.ndarray, np.ndarray, float]:
     """Return a limit on the sum of the column `name`, or else on a count, in each cell of a group, and a guess.
 
-    Also guess the share of the possible rows that match.
+    Also guess the share of the sampled rows that pass the filters.
     """
     conditions = grouping.conditions._replace(remainder=())
     choices = grouping.get_choices(grouping.conditions)
     closed = [choice for choice in choices if not choice.open_axes]
-    outlines = outline_cells(prepare_pass(grouping, closed, conditions, name, ()))
+    outlines = outline_ranking(request := prepare_pass(grouping, closed, conditions, name, ()))
     for choice in (choice for choice in choices if choice.open_axes):
         base, cells, _ = select_base(grouping, choice)
-        outlines += outline_cells(prepare_pass(base, [choice._replace(open_axes={})], conditions, name, ()))[cells]
-    limits, guesses = outlines[:, MAX_SUM if name else MAX_ROWS], outlines[:, MODEL_SUM if name else MODEL_ROWS]
-    pass_rate = outlines[:, MODEL_ROWS].sum() / max(outlines[:, MAX_ROWS].sum(), 1)
+        request = prepare_pass(base, [choice._replace(open_axes={})], conditions, name, ())
+        outlines += outline_ranking(request)[cells]
+    limits, guesses = outlines[:, RANKING_LIMIT], outlines[:, RANKING_GUESS]
+    pass_rate = request.compiled.table.pass_rates.prod(1).max(initial=0.0)
     return (
         _take_largest_cells(grouping, limits * _LIMIT_MARGIN + 1),
         _take_largest_cells(grouping, guesses.copy()),
@@ -87,16 +88,6 @@ def _find_leaders(groups: GroupEstimates, top: TopGroups) -> tuple[np.ndarray, n
     estimates, lows = np.append(estimates, padding), np.append(lows, padding)
     is_leader = estimates >= np.partition(estimates, -top.group_count)[-top.group_count]
     return estimates[is_leader], lows[is_leader]
-
-
-@compile_kernel
-def _find_rank_value(values: np.ndarray, rank: int) -> float:
-    """NaN counts as infinity. `np.partition` is slow on the many ties of groups without rows."""
-    heap = [-np.inf] * rank
-    for value in values:
-        if not value <= heap[0]:
-            heapq.heapreplace(heap, np.inf if np.isnan(value) else value)
-    return heap[0]
 
 
 @compile_kernel
@@ -178,15 +169,15 @@ def estimate_top_groups(evaluation: Evaluation, grouping: Grouping, top: TopGrou
         return evaluation.estimate_groups(grouping)
     limits, guesses, pass_rate = _outline_groups(grouping, operand)
     row_budget = evaluation.effort.sampled_row_budget * _SCREEN_BUDGET_SHARE / (1 + DECODED_ROW_COST * pass_rate)
-    threshold, previous_threshold = _find_rank_value(guesses, top.group_count), np.inf
+    threshold, previous_threshold = find_rank_value(guesses, top.group_count), np.inf
     # Dependent filters can make the guess far too high, so that the first sample is too small.
     for _ in range(_MAX_SCREEN_COUNT):
         if np.count_nonzero(limits >= _GUESS_SHARE * threshold) <= 2 * count or threshold >= previous_threshold / 2:
             break
         highs, totals = _screen_groups(evaluation, grouping, top, operand, threshold, row_budget)
         limits, guesses = np.fmin(limits, highs), totals + _MODEL_SHARE * (guesses - totals)
-        threshold, previous_threshold = _find_rank_value(totals, top.group_count), threshold
-    is_new, parts = ~(limits < min(_GUESS_SHARE * threshold, _find_rank_value(limits, top.group_count))), []
+        threshold, previous_threshold = find_rank_value(totals, top.group_count), threshold
+    is_new, parts = ~(limits < min(_GUESS_SHARE * threshold, find_rank_value(limits, top.group_count))), []
     is_done = is_new
     while is_new.any():
         if (contender_count := np.count_nonzero(is_done)) > max(evaluation.effort.max_contender_count, count):

@@ -44,6 +44,23 @@ def _store_limits(cell: Any, matches: Any, index: int, results: CellResults) -> 
 
 
 @compile_helper
+def finish_cell(
+    cell: Any, has_value: bool, mean: float, targets: np.ndarray, max_error: float, index: int, results: CellResults
+) -> None:
+    """Fill the item `index` of `results` from the models' integral and the hard limits of `cell`."""
+    intervals, substitutes = results.intervals[index], (0.0, 0.0)
+    if cell.model[UNSUMMED]:
+        substitutes = compute_substitutes(cell, mean)
+    if not has_value:
+        intervals[:] = 0
+    bound_unread_cell(cell, (0.0, 0.0, 0.0), (0.0, 0.0), substitutes, has_value, intervals)
+    _store_limits(cell, (0.0, 0.0), index, results)
+    for target in targets:
+        interval = intervals[np.uint64(target)]
+        interval[CENTER] = clip_estimate(interval[CENTER], interval[LOWER], interval[UPPER], max_error)
+
+
+@compile_helper
 def _finish_cells(
     cells: np.ndarray,
     levels: np.ndarray,
@@ -61,16 +78,7 @@ def _finish_cells(
         if not is_unread and cell.limits[ROWS, HIGH] != 0:
             active[np.uint64(count)], count = index, count + 1
             continue
-        intervals, substitutes = results.intervals[index], (0.0, 0.0)
-        if cell.model[UNSUMMED]:
-            substitutes = compute_substitutes(cell, mean)
-        if not has_value:
-            intervals[:] = 0
-        bound_unread_cell(cell, (0.0, 0.0, 0.0), (0.0, 0.0), substitutes, has_value, intervals)
-        _store_limits(cell, (0.0, 0.0), index, results)
-        for target in targets:
-            interval = intervals[np.uint64(target)]
-            interval[CENTER] = clip_estimate(interval[CENTER], interval[LOWER], interval[UPPER], max_error)
+        finish_cell(cell, has_value, mean, targets, max_error, index, results)
     return count
 
 
