@@ -37,13 +37,13 @@ from draftmark.model.estimation.passes import PassRequest, PassResult, run_pass
 from draftmark.model.estimation.rounds import PassSettings
 from draftmark.model.estimation.source_table import get_selection
 from draftmark.model.estimation.time_windows import WINDOW
-from draftmark.model.estimation.unread_cells import CellResults, create_results, finish_cell
+from draftmark.model.estimation.unread_cells import CellResults, finish_cell
 from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.vectors import LANE_COUNT, VECTOR_BYTES, allocate_stack, load_vector, store_vector, view_array
 
 # An unread cell with bins gains from the regression of `shrinkage` only if it has about this many rows.
 _MIN_REGRESSED_ROW_COUNT = 8000.0
-_OUTLINED_CELL_BYTES = 352  # Of its outline, its results and its _Needs.
+_OUTLINED_CELL_BYTES = 224  # Of its outline, its results and its _Needs.
 _CELL_BYTES = CELL.itemsize
 _EMPTY_OUTLINE = np.where(np.arange(LANE_COUNT) >= EXTREMES, -np.inf, 0.0)
 _NO_CELLS = np.empty(0, CELL), np.empty((0, 0, 0))
@@ -100,7 +100,6 @@ def _finish_outlines(
                 cell.limits[target, side] = outline[LIMITS + 2 * target + side]
         cell.model[UNSUMMED], cell.rounding = outline[UNSUMMED_ROWS], outline[SUM_ROUNDING]
         cell.extremes[LOW], cell.extremes[HIGH] = -outline[EXTREMES + LOW], outline[EXTREMES + HIGH]
-        finish_cell(cell, settings.has_value, settings.mean, targets, max_error, index, results)
         row_count, is_open = guess_row_count(cell), outline[DEMAND] > 0
         needs.costs[index] = outline[SUPPLY] + CELL_COST if is_open else 0.0
         needs.priorities[index] = compute_priority(row_count) if is_open else 0.0
@@ -109,6 +108,7 @@ def _finish_outlines(
         is_rounded = needs_sum and not (is_open or is_exact)
         is_regressed = outline[DETAIL] == HAS_BINS and row_count >= _MIN_REGRESSED_ROW_COUNT
         needs.is_selected[index] = is_rounded or is_regressed or outline[DETAIL] == HAS_ALL_ROWS
+        finish_cell(cell, settings.has_value, settings.mean, targets, max_error, index, results)
 
 
 @compile_hot_kernel
@@ -170,7 +170,8 @@ def run_outlined_pass(request: PassRequest, quantile: float, effort: Effort, ran
         return run_pass(request, quantile, effort, ranking)
     charge_bytes(count * _OUTLINED_CELL_BYTES + request.compiled.stratum_count * SLICE.itemsize, "the groups")
     _add_outlines(request, outlines := _create_outlines(count))
-    results = create_results(count)
+    # The intervals overwrite the outlines, which are still in the CPU's cache.
+    results = CellResults(outlines.reshape(count, MEAN + 1, -1), np.empty((count, SUM, 2)), np.empty((count, 2)))
     needs = _Needs(np.empty(count), np.empty(count), np.empty(count, np.bool_))
     _finish_outlines(outlines, request.settings, request.targets, effort.max_error, results, needs)
     cells, positions = np.empty(count, np.int64), np.empty(count, np.int32)
