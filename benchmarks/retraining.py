@@ -20,6 +20,7 @@ from unittest import mock
 
 try:
     mock.patch("draftmark.node.training_threads.TRAINING_NICENESS", 0).start()
+    mock.patch("draftmark.node.training_threads.MIN_SPARE_SLOT_COUNT", 1000).start()
     for module in ("shard_trainer", "training_threads"):
         mock.patch(f"draftmark.node.{module}.count_training_slots", lambda: 1000).start()
 except Exception:

@@ -4,12 +4,9 @@ journal/query-effort.md has the measurements.
 """
 
 import math
-import os
-import sys
 import time
 
-import psutil
-
+from draftmark.concurrency.cores import read_host_times_s
 from draftmark.model.estimation.allocation import Effort
 
 FULL_EFFORT = Effort()
@@ -28,15 +25,6 @@ _SAMPLED_ROWS_PER_CONTENDER = 3000
 def is_cpu_scarce(effort: Effort) -> bool:
     """Return whether the load has reduced `effort` so far that the gateway has no CPU for refinement or threads."""
     return effort.sampled_row_budget <= MAX_SCARCE_BUDGET
-
-
-def read_host_times_s() -> tuple[float, float]:
-    """Return the idle time and the total time of the cores that this process may use."""
-    times = psutil.cpu_times(percpu=True)
-    if sys.platform == "linux":
-        core_ids = os.sched_getaffinity(0)
-        times = [each for index, each in enumerate(times) if index in core_ids]
-    return sum(each.idle + getattr(each, "iowait", 0.0) for each in times), sum(map(sum, times))
 
 
 class EffortController:

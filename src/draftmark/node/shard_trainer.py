@@ -9,7 +9,7 @@ import os
 import secrets
 import tempfile
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, closing, nullcontext
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, closing, nullcontext
 from pathlib import Path
 from typing import TypeVar
 
@@ -40,7 +40,12 @@ from draftmark.node.report_messages import (
 )
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
 from draftmark.node.training_memory import MemoryBudget
-from draftmark.node.training_threads import count_training_slots, create_delta_executors, create_training_executor
+from draftmark.node.training_threads import (
+    SpareCoreMeter,
+    count_training_slots,
+    create_delta_executors,
+    create_training_executor,
+)
 from draftmark.rpc import Empty
 from draftmark.storage.hidden_columns import offset_sequence_numbers
 from draftmark.storage.host_slots import hold_slot
@@ -160,8 +165,10 @@ class ShardTrainer:
             is_large = request.memory_bytes >= _MIN_LARGE_TASK_BYTES
             # Windows of new rows have memory slots of their own, since deltas would accumulate behind a long job.
             memory_slot_name = f"memory-{slot_name}" if request.queue is TrainingQueue.URGENT else "memory"
+            can_wait = request.queue is not TrainingQueue.URGENT and not request.is_small
             async with (
                 self._hold_slot(slot_name, self._slot_count),
+                self._hold_spare_slot(slot_name) if can_wait else nullcontext(),
                 self._hold_slot(memory_slot_name, self._large_slot_count) if is_large else nullcontext(),
                 self._memory_budget.reserve_bytes(slot_name + "-rebuild" * request.is_rebuild, request.memory_bytes),
                 self._small_job_lock.hold_lock() if request.is_small else nullcontext(),
@@ -184,6 +191,9 @@ class ShardTrainer:
         queue = self._slot_queues.setdefault(name, asyncio.Semaphore(slot_count))
         async with queue, hold_slot(Path(f"{self._slot_prefix}-{name}"), slot_count, _SLOT_TIMEOUT_S):
             yield
+
+    def _hold_spare_slot(self, name: str) -> AbstractAsyncContextManager[None]:
+        return hold_slot(Path(f"{self._slot_prefix}-spare-{name}"), SpareCoreMeter().count_slots, _SLOT_TIMEOUT_S)
 
     async def _create_fitter(self, rows: ShardRows, task: ReportTask) -> RowFitter:
         """Each attempt has a seed of its own, so no two samples or dithers that are ever added share their draws."""

@@ -3,10 +3,10 @@
 import os
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psutil
-
+from draftmark.concurrency.cores import count_usable_cores, read_host_times_s
 from draftmark.controller.model_messages import TrainingQueue
 
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
@@ -15,6 +15,8 @@ TRAINING_NICENESS = 10
 _RAISED_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 3, TrainingQueue.BULK: 4}
 _CORES_PER_SLOT = 3
 _DELTA_THREAD_COUNT = 3
+MIN_SPARE_SLOT_COUNT = 2
+_MIN_LOAD_INTERVAL_S = 0.15
 
 
 def create_training_executor(
@@ -40,5 +42,22 @@ def _lower_thread_priority(niceness: int) -> None:
 
 def count_training_slots() -> int:
     """Return the number of concurrent tasks of each TrainingQueue on this host."""
-    core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else psutil.cpu_count()
-    return max(1, core_count // _CORES_PER_SLOT)
+    return max(1, count_usable_cores() // _CORES_PER_SLOT)
+
+
+class SpareCoreMeter:
+    """Limits the tasks that can wait, such as those of plans and of OPTIMIZE TABLE, to the idle cores of the host.
+
+    Niceness does not suffice, because Linux gives the session of each node the weight of a gateway.
+    """
+
+    def __init__(self) -> None:
+        self._read_at_s, self._times_s, self._idle_core_count = time.monotonic(), read_host_times_s(), 0
+
+    def count_slots(self) -> int:
+        """Return the cores that were idle in the last interval between calls, but at least MIN_SPARE_SLOT_COUNT."""
+        if (now_s := time.monotonic()) - self._read_at_s >= _MIN_LOAD_INTERVAL_S:
+            previous_s, self._times_s, self._read_at_s = self._times_s, read_host_times_s(), now_s
+            idle_s, total_s = (new - old for new, old in zip(self._times_s, previous_s, strict=True))
+            self._idle_core_count = round(count_usable_cores() * idle_s / total_s) if total_s > 0 else 0
+        return max(self._idle_core_count, MIN_SPARE_SLOT_COUNT)

@@ -25,14 +25,14 @@ _EXECUTOR = ThreadPoolExecutor(1, "host-slots")
 @contextlib.asynccontextmanager
 async def hold_slot(
     path_prefix: Path,
-    slot_count: int,
+    slot_count: int | Callable[[], int],
     heartbeat_timeout_s: float,
     disk_timeout_s: float | None = None,
     is_exempt: Callable[[], bool] = lambda: False,
 ) -> AsyncIterator[None]:
     """Raise TimeoutError if one access to the lock files exceeds `disk_timeout_s`. Waiting for a slot has no limit.
 
-    Enter without a slot once `is_exempt`, which is polled in a thread, returns True.
+    Enter without a slot once `is_exempt` returns True. A thread polls it, and `slot_count` if that is a function.
     """
     slot: tuple[Path, int] | None = None
 
@@ -40,7 +40,7 @@ async def hold_slot(
         nonlocal slot
         if is_exempt():
             return True
-        slot = _try_lock_slot(path_prefix, slot_count, heartbeat_timeout_s)
+        slot = _try_lock_slot(path_prefix, slot_count() if callable(slot_count) else slot_count, heartbeat_timeout_s)
         return slot is not None
 
     def release_slot() -> None:
