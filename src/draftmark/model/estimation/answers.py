@@ -6,13 +6,14 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.estimation.cell_state import HIGH, LOW, ROWS, VALUES
-from draftmark.model.estimation.intervals import CENTER, VARIANCE
+from draftmark.model.estimation.intervals import CENTER, LOWER, UPPER, VARIANCE
 from draftmark.model.estimation.unread_cells import CellResults
-from draftmark.model.jit import compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.sql.aggregation import GroupEstimates, Interval
 from draftmark.sql.evaluation.frames import concatenate_intervals, concatenate_masks
 
 _ARROW_TYPES = {"i": pa.int64(), "f": pa.float64()}
+_NO_MARKS = np.empty(0, np.bool_)
 _INTEGER_TOLERANCE = 1e-6
 _MAX_EXACT_INTEGER, _ROUNDING_SHARE = 2.0**53, 2.0**-44
 _MIN_VALUE_SHARE = 0.01  # The estimate is NULL if it has no value, and under this share of its rows have one.
@@ -34,17 +35,23 @@ def take_target(results: np.ndarray, listed: np.ndarray, target: int) -> np.ndar
     return values
 
 
+@compile_helper
+def _round_interval(estimate: float, low: float, high: float) -> tuple[float, float, float]:
+    """Round the bounds outward, since zero width claims an exact value."""
+    estimate, tolerance = np.rint(estimate), _INTEGER_TOLERANCE * (high - low > 0.5)
+    if low == high:
+        return estimate, estimate, estimate
+    return estimate, min(np.floor(low + tolerance), estimate), max(np.ceil(high - tolerance), estimate)
+
+
 @compile_kernel
 def _round_to_integers(values: np.ndarray) -> float:
-    """Round the bounds outward, since zero width claims an exact value. Return the largest magnitude."""
+    """Return the largest magnitude."""
     magnitude = 0.0
     for group in range(values.shape[1]):
-        estimate, low, high = np.rint(values[0, group]), values[1, group], values[2, group]
-        tolerance = _INTEGER_TOLERANCE * (high - low > 0.5)
-        values[0, group] = estimate
-        values[1, group] = estimate if low == high else min(np.floor(low + tolerance), estimate)
-        values[2, group] = estimate if low == high else max(np.ceil(high - tolerance), estimate)
-        magnitude = max(magnitude, -values[1, group], values[2, group])
+        estimate, low, high = _round_interval(values[0, group], values[1, group], values[2, group])
+        values[0, group], values[1, group], values[2, group] = estimate, low, high
+        magnitude = max(magnitude, -low, high)
     return magnitude
 
 
@@ -73,21 +80,23 @@ def get_limits(result: CellResults, listed: np.ndarray, function: str, target: i
 
 
 @compile_kernel
-def _take_counts(result: CellResults, listed: np.ndarray, target: int) -> np.ndarray:
-    values = take_target(result.intervals, listed, target)
-    _round_to_integers(values)
+def _take_counts(
+    intervals: np.ndarray, count_limits: np.ndarray, listed: np.ndarray, target: int, may_be_empty: np.ndarray
+) -> np.ndarray:
+    counts = np.empty((VARIANCE, len(listed)), np.int64)
     for group, cell in enumerate(listed):
-        if result.count_limits[cell, target, LOW] == 0:
-            values[1, group] = 0
-    return values.astype(np.int64)
+        interval = intervals[cell, target]
+        estimate, low, high = _round_interval(interval[CENTER], interval[LOWER], interval[UPPER])
+        is_certain = count_limits[cell, target, LOW] != 0 and not (len(may_be_empty) and may_be_empty[group])
+        counts[0, group], counts[1, group], counts[2, group] = estimate, low if is_certain else 0, high
+    return counts
 
 
 def build_count(result: CellResults, listed: np.ndarray, target: int, may_be_empty: np.ndarray | None) -> Interval:
     """The lower bound is 0 unless a row is certain, which SQL reads as a proof."""
-    estimates, lows, highs = _take_counts(result, listed, target)
-    if may_be_empty is not None:
-        lows *= ~may_be_empty
-    return Interval(wrap_values(estimates), wrap_values(lows), wrap_values(highs))
+    marks = _NO_MARKS if may_be_empty is None else may_be_empty
+    counts = _take_counts(result.intervals, result.count_limits, listed, target, marks)
+    return Interval(wrap_values(counts[0]), wrap_values(counts[1]), wrap_values(counts[2]))
 
 
 @compile_kernel
@@ -96,17 +105,18 @@ def _mark_values(result: CellResults, listed: np.ndarray, min_count: int, values
 
     Also return the sums of the first two, and the largest magnitude. Set the `values` of groups outside the first to 0.
     """
-    masks, magnitude = np.zeros((3, len(listed)), np.bool_), 0.0
+    masks, bounded_count, nullable_count, magnitude = np.zeros((3, len(listed)), np.bool_), 0, 0, 0.0
     for group, cell in enumerate(listed):
         if result.count_limits[cell, VALUES, HIGH] < min_count:
             values[:, group] = 0
             continue
         masks[0, group], low, high = True, result.extremes[cell, LOW], result.extremes[cell, HIGH]
-        magnitude = max(magnitude, -low, high, -values[1, group], values[2, group])
+        bounded_count, magnitude = bounded_count + 1, max(magnitude, -low, high, -values[1, group], values[2, group])
         if result.count_limits[cell, VALUES, LOW] < min_count:
+            nullable_count += 1
             row_count, value_count = result.intervals[cell, ROWS, CENTER], result.intervals[cell, VALUES, CENTER]
             masks[1, group], masks[2, group] = True, not value_count >= min(_MIN_VALUE_SHARE * max(row_count, 1), 0.5)
-    return masks, masks[0].sum(), masks[1].sum(), magnitude
+    return masks, bounded_count, nullable_count, magnitude
 
 
 def _allow_for_rounding(values: np.ndarray, extremes: np.ndarray, term_counts: np.ndarray | int) -> None:
@@ -130,7 +140,7 @@ def build_value(
         values = values.clip(0) if function == "stddev" else values
     if is_integer and function in ("sum", "min", "max") and _round_to_integers(values) < 2.0**63:
         values = values.astype(np.int64)
-    _, low, high = values
+    estimate, low, high = values[0], values[1], values[2]
     if is_never_null and min_count == 1:
         may_be_null = None
     elif nullable_count:
@@ -141,8 +151,10 @@ def build_value(
             if function != "sum":
                 has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
             is_all_valid = has_estimate.all() and has_bounds.all()
-    masks = (None,) * 3 if is_all_valid else (has_estimate, has_bounds, has_bounds)
-    return Interval(*map(wrap_values, values, masks), may_be_null=may_be_null)  # type: ignore[misc]
+    if is_all_valid:
+        has_estimate = has_bounds = None
+    arrays = wrap_values(estimate, has_estimate), wrap_values(low, has_bounds), wrap_values(high, has_bounds)
+    return Interval(*arrays, may_be_null=may_be_null)
 
 
 def concatenate_groups(parts: Sequence[GroupEstimates]) -> GroupEstimates:

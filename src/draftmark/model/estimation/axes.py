@@ -14,6 +14,7 @@ from draftmark.model.estimation.packed_columns import MAX_ORDINAL, MIN_ORDINAL, 
 from draftmark.model.estimation.sample_layout import SampleRows
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import SynopsisView
+from draftmark.model.jit import compile_kernel
 from draftmark.sql.aggregation import ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
 from draftmark.sql.arrays import flip_negative_bits
 from draftmark.sql.evaluation.buckets import compute_bucket_edges
@@ -24,6 +25,7 @@ MAX_DENSE_VALUE_COUNT = 2048  # An integer column with more possible values is a
 _MAX_TAIL_SHARE = 0.05
 _MIN_TAIL_BIN_SPAN = 8
 _ALL_ORDINALS = np.array([[MIN_ORDINAL, MAX_ORDINAL]])
+_END_OFFSETS = np.array([0, 1])  # From a closed range to a half-open one.
 _ARRAY_TAKE = pc.get_function("array_take")  # The wrappers of `Array.take` cost more than copying a few labels.
 
 
@@ -51,10 +53,60 @@ def _unite_bins(view: SynopsisView, name: str) -> np.ndarray:
     return merge_ranges(np.concatenate([list_occupied_bins(stored, name)[0] for stored in view.synopses]))
 
 
-def get_passing_ranges(view: SynopsisView, conditions: Conditions, name: str, ranges: np.ndarray) -> np.ndarray:
+def _get_condition_ranges(view: SynopsisView, conditions: Conditions, name: str) -> np.ndarray:
     if name == view.schema.time_column:
-        return intersect_ranges(conditions.time_ranges - [0, 1], ranges)[0]
-    return intersect_ranges(conditions.numbers[name].ranges, ranges)[0] if name in conditions.numbers else ranges
+        return conditions.time_ranges - _END_OFFSETS
+    return conditions.numbers[name].ranges if name in conditions.numbers else _ALL_ORDINALS
+
+
+def get_passing_ranges(view: SynopsisView, conditions: Conditions, name: str, ranges: np.ndarray) -> np.ndarray:
+    return intersect_ranges(_get_condition_ranges(view, conditions, name), ranges)[0]
+
+
+@compile_kernel
+def _cut_pieces(pieces: np.ndarray, starts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the parts of `pieces` between the ascending `starts`, and [(index of the piece, of the start), part]."""
+    parts, owners = (
+        np.empty((len(pieces) + len(starts), 2), np.int64),
+        np.empty((2, len(pieces) + len(starts)), np.int64),
+    )
+    count = index = 0
+    for piece in range(len(pieces)):
+        low, high = pieces[piece, 0], pieces[piece, 1]
+        while True:
+            while index + 1 < len(starts) and starts[index + 1] <= low:
+                index += 1
+            is_last = index + 1 >= len(starts) or starts[index + 1] > high
+            parts[count, 0], parts[count, 1] = low, high if is_last else starts[index + 1] - 1
+            owners[0, count], owners[1, count], count = piece, index, count + 1
+            if is_last:
+                break
+            low = starts[index + 1]
+    return parts[:count], owners[:, :count]
+
+
+@compile_kernel
+def _number_pieces(
+    pieces: np.ndarray, labels: np.ndarray, sorted_labels: np.ndarray, passing: np.ndarray
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the pieces, their positions by the ranks of their `labels`, and the index of a label for each rank.
+
+    It joins the pieces of a position within each range of `passing`: a bucket that two share is no control.
+    """
+    distinct_count = count = range_index = 0
+    for label in sorted_labels:
+        if distinct_count == 0 or label != sorted_labels[distinct_count - 1]:
+            sorted_labels[distinct_count], distinct_count = label, distinct_count + 1
+    joined, positions = np.empty_like(pieces), np.empty(len(pieces), np.int64)
+    label_indices = np.empty(distinct_count, np.int64)
+    for index, label in enumerate(labels):
+        rank, previous_range = np.searchsorted(sorted_labels[:distinct_count], label), range_index
+        while passing[range_index, 1] < pieces[index, 0]:
+            range_index += 1
+        if count == 0 or positions[count - 1] != rank + 1 or range_index != previous_range:
+            joined[count, 0], positions[count], count = pieces[index, 0], rank + 1, count + 1
+        joined[count - 1, 1], label_indices[rank] = pieces[index, 1], index
+    return joined[:count], positions[:count], label_indices
 
 
 class CategoryAxis:
@@ -88,25 +140,17 @@ class NumberAxis:
 
     def __init__(self, view: SynopsisView, name: str, keys: Sequence[GroupKey], conditions: Conditions) -> None:
         self._view, self.name, self._type = view, name, view.schema.get_column(name).storage_type
-        self.pieces = get_passing_ranges(view, conditions, name, view.get_shared(_unite_bins, name))
-        labels = np.zeros((0, len(self.pieces)), np.int64)
+        passing = np.array(_get_condition_ranges(view, conditions, name), order="C")
+        labels: list[np.ndarray] = []
+        self.pieces, _ = intersect_ranges(passing, view.get_shared(_unite_bins, name))
         for key in keys:
-            previous, (starts, own_labels) = self.pieces, self._divide_pieces(key)
-            ranges = np.column_stack([starts, np.append(starts[1:] - 1, previous[-1:, 1])])
-            self.pieces, indices = intersect_ranges(previous, ranges)
-            labels = np.vstack([labels[:, previous[:, 1].searchsorted(self.pieces[:, 0])], own_labels[indices]])
-        distinct, inverse = np.unique(labels, return_inverse=True, axis=1 if len(keys) > 1 else None)
-        self._labels = dict(zip(keys, distinct.reshape(len(keys), -1), strict=True))
-        self.positions, self.size = inverse.ravel() + 1, distinct.shape[-1] + 1
-        if len(self.pieces) >= self.size:
-            self._close_gaps(get_passing_ranges(view, conditions, name, _ALL_ORDINALS))
-
-    def _close_gaps(self, passing: np.ndarray) -> None:
-        """Join the pieces of a position within each range of `passing`. A bucket that two share is no control."""
-        range_indices = passing[:, 1].searchsorted(self.pieces[:, 0])
-        is_first = np.append(True, (np.diff(self.positions) != 0) | (np.diff(range_indices) != 0))
-        self.pieces = np.column_stack([self.pieces[is_first, 0], self.pieces[np.append(is_first[1:], True), 1]])
-        self.positions = self.positions[is_first]
+            starts, own_labels = self._divide_pieces(key)
+            self.pieces, (piece_indices, start_indices) = _cut_pieces(self.pieces, np.array(starts))
+            labels = [*(each[piece_indices] for each in labels), own_labels[start_indices]]
+        ranked = labels[0] if len(keys) == 1 else np.unique(labels, return_inverse=True, axis=1)[1].ravel()
+        self.pieces, self.positions, indices = _number_pieces(self.pieces, ranked, np.sort(ranked), passing)
+        self._labels = {key: each[indices] for key, each in zip(keys, labels, strict=True)}
+        self.size = len(indices) + 1
 
     def _divide_pieces(self, key: GroupKey) -> tuple[np.ndarray, np.ndarray]:
         """Return ascending ordinals at which the label of `key` changes, and the labels."""
@@ -179,7 +223,8 @@ class NumberAxis:
     def build_labels(self, key: GroupKey, positions: np.ndarray) -> pa.Array:
         is_timestamp = type(key) is ColumnKey and self._type is StorageType.TIMESTAMP
         labels = np.append(0, self._labels[key]).take(positions)
-        return pa.array(labels, pa.timestamp("us") if is_timestamp else pa.int64(), mask=positions == 0)
+        array = wrap_values(labels, None if self.name == self._view.schema.time_column else positions != 0)
+        return array.view(pa.timestamp("us")) if is_timestamp else array
 
 
 def _measure_spans(ranges: np.ndarray) -> np.ndarray:

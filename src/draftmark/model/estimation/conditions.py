@@ -118,7 +118,7 @@ def _match_dictionary(view: SynopsisView, name: str, condition: Predicate) -> np
 
 def _split_conjunct(view: SynopsisView, conjunct: Predicate) -> tuple[dict[str, Predicate], bool]:
     """Return the conditions that grids can use, by column, and whether they are equivalent to `conjunct`."""
-    if isinstance(conjunct, RangeCondition | TextCondition):
+    if isinstance(conjunct, (RangeCondition, TextCondition)):
         is_usable = type(conjunct) is RangeCondition or view.is_category(conjunct.column)
         if is_usable and conjunct.column not in view.unlisted_columns:
             return {conjunct.column: conjunct}, True
@@ -133,8 +133,10 @@ def _split_conjunct(view: SynopsisView, conjunct: Predicate) -> tuple[dict[str, 
 
 
 def compile_conditions(view: SynopsisView, predicate: Predicate) -> Conditions:
-    numbers, code_masks = dict[str, ValueSet](), dict[str, np.ndarray]()
-    hull, remainder = list[Predicate](), list[Predicate]()
+    numbers: dict[str, ValueSet] = {}
+    code_masks: dict[str, np.ndarray] = {}
+    hull: list[Predicate] = []
+    remainder: list[Predicate] = []
     for conjunct in list_conjuncts(predicate):
         conditions, is_equivalent = _split_conjunct(view, conjunct)
         if not is_equivalent:

@@ -1,7 +1,5 @@
 """The evaluation of an aggregation's measures: one pass for each filter and operand, in batches of groups."""
 
-from collections import defaultdict
-
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
@@ -61,9 +59,9 @@ def _plan_measure(view: SynopsisView, measure: Measure) -> tuple[_PassKey, int |
 
 
 def _find_table_extreme(view: SynopsisView, aggregation: Aggregation, measure: Measure) -> Interval | None:
-    """Return the exact MIN or MAX of all rows of a column, if `measure` is one and the synopses have it."""
+    """Return the exact value of the MIN or MAX `measure`, if it is of all rows of a column and the synopses have it."""
     name, is_whole = measure.column, aggregation.predicate == measure.filter == ALL_ROWS and not aggregation.group_keys
-    if measure.function not in ("min", "max") or not (name and is_whole) or view.is_category(name):
+    if not (name and is_whole) or view.is_category(name):
         return None
     if not all(stored.synopsis.has_attained_extremes for stored in view.synopses):
         return None
@@ -76,22 +74,30 @@ def _find_table_extreme(view: SynopsisView, aggregation: Aggregation, measure: M
 class Evaluation:
     def __init__(self, view: SynopsisView, aggregation: Aggregation, quantile: float, effort: Effort) -> None:
         self.view, self.aggregation, self.quantile, self.read_row_count = view, aggregation, quantile, 0.0
-        self._known = {m: found for m in aggregation.measures if (found := _find_table_extreme(view, aggregation, m))}
-        planned = {m: _plan_measure(view, m) for m in aggregation.measures if m not in self._known}
-        # Rows are counted by any pass over a column that has the same filter.
-        columns = {filter_: operand for (filter_, operand), _ in planned.values() if isinstance(operand, str)}
-        passes = defaultdict[_PassKey, dict[Measure, int | None]](dict)
-        for measure, ((filter_, operand), target) in planned.items():
-            passes[filter_, operand or columns.get(filter_)][measure] = target
+        self._known: dict[Measure, Interval] = {}
+        planned, columns = [], {}
+        for measure in aggregation.measures:
+            if measure.function in ("min", "max") and (found := _find_table_extreme(view, aggregation, measure)):
+                self._known[measure] = found
+                continue
+            (filter_, operand), target = _plan_measure(view, measure)
+            planned.append((measure, filter_, operand, target))
+            if isinstance(operand, str):
+                columns[filter_] = operand
+        passes: dict[_PassKey, dict[Measure, int | None]] = {}
+        for measure, filter_, operand, target in planned:  # Any pass over a column with the same filter counts rows.
+            passes.setdefault((filter_, operand or columns.get(filter_)), {})[measure] = target
         if aggregation.group_keys and all(filter_ != ALL_ROWS for filter_, _ in passes):
             passes[ALL_ROWS, None] = {}
         top, self._ranking = aggregation.top_groups, NO_RANKING
         ranked = aggregation.measures[top.measure_index] if top else None
         # The first pass lists the groups, and if possible ranks them.
-        self._passes = sorted(passes.items(), key=lambda item: (item[0][0] != ALL_ROWS, ranked not in item[1]))
+        self._passes, self.effort = list(passes.items()), effort
+        if len(passes) > 1:
+            self._passes.sort(key=lambda item: (item[0][0] != ALL_ROWS, ranked not in item[1]))
+            self.effort = effort._replace(sampled_row_budget=effort.sampled_row_budget / len(passes))
         if top and ranked and self._passes and ranked.function in ("count", "sum") and ranked in self._passes[0][1]:
             self._ranking = Ranking(self._passes[0][1][ranked] or ROWS, top.group_count)
-        self.effort = effort._replace(sampled_row_budget=effort.sampled_row_budget / max(len(passes), 1))
 
     def estimate_groups(self, grouping: Grouping) -> GroupEstimates:
         """Return those groups of `grouping` that may have a row."""

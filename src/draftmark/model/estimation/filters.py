@@ -68,7 +68,7 @@ def _convert_to_ordinal(number: float) -> int:
 
 
 def convert_ranges(condition: RangeCondition, is_double: bool) -> ValueSet:
-    ordinals = list[Any]()
+    ordinals: list[Any] = []
     for low, high in condition.ranges:
         if is_double:
             low, high = -math.inf if low is None else low, math.inf if high is None else high

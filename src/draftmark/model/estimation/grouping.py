@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation.axes import Axis, CategoryAxis, NumberAxis
@@ -19,10 +20,12 @@ from draftmark.model.estimation.stratum_choice import choose_strata
 from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.estimation.time_windows import TimeRanges
 from draftmark.model.jit import compile_kernel
+from draftmark.model.vectors import LANE_COUNT, gather_vector, load_vector, pack_mask
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
 from draftmark.sql.expressions import build_needs_exact_error
 
 _MIN_DENSE_ID_COUNT = 1 << 16  # So many ids are numbered by a table, as are eight for each stratum.
+_FIRST_IDS = np.arange(_MIN_DENSE_ID_COUNT)
 _MIN_FILLED_SHARE = 0.9  # Of all ids, that one synopsis must have for `may_fill_gaps` to apply.
 _MAX_CANDIDATE_COUNT = 4 * MAX_GROUP_COUNT  # Of groups times groups of time, whether or not they occur together.
 
@@ -52,9 +55,15 @@ def _select_listed(
     strata: np.ndarray, group_ids: np.ndarray, groups_by_id: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     selected, groups, count = np.empty(len(strata), np.int32), np.empty(len(strata), np.int64), 0
-    for index in range(len(strata)):
-        selected[count], groups[count] = strata[index], groups_by_id[np.uint64(group_ids[index])]
-        count += groups[count] >= 0
+    for first in range(0, len(strata), LANE_COUNT):
+        lanes = (1 << min(len(strata) - first, LANE_COUNT)) - 1
+        if first + LANE_COUNT <= len(strata):  # Most strata are of unlisted groups.
+            ids = load_vector(group_ids.ctypes.data, first, np.uint64)
+            lanes = pack_mask(gather_vector(groups_by_id.ctypes.data, ids, np.int32) >= 0)
+        while lanes:
+            index, item = np.uint64(first + trailing_zeros(lanes)), np.uint64(count)  # type: ignore[call-arg]
+            selected[item], groups[item] = strata[index], groups_by_id[np.uint64(group_ids[index])]
+            count, lanes = count + (groups[item] >= 0), lanes & (lanes - 1)
     return selected[:count], groups[:count]
 
 
@@ -78,8 +87,10 @@ class Grouping:
         self.strides: dict[Axis, int] = {}
         self.time_axis: NumberAxis | None = None
         self.time_group_count = self._id_count = 1
-        for name in dict.fromkeys(key.column for key in reversed(keys)):
-            own_keys = list(dict.fromkeys(key for key in keys if key.column == name))
+        keys_by_name: dict[str, list[GroupKey]] = {key.column: [] for key in reversed(keys)}
+        for key in dict.fromkeys(keys):
+            keys_by_name[key.column].append(key)
+        for name, own_keys in keys_by_name.items():
             is_category = view.is_category(name)
             axis = CategoryAxis(view, name, own_keys) if is_category else NumberAxis(view, name, own_keys, conditions)
             self.axes[name] = axis
@@ -90,16 +101,22 @@ class Grouping:
         check_group_count(self._id_count, 2**63 - 1)
         check_group_count(self.time_group_count)  # Evaluating so many ranges of time takes seconds, and omits few.
         self._choices = choices = self._choose_all_strata(conditions)
-        # The strata of a set of grouped columns have distinct ids.
-        counts = [len(each.strata) for each in choices if may_fill_gaps and self.axes.keys() >= set(each.columns)]
-        if not self.strides or max(counts, default=0) >= _MIN_FILLED_SHARE * self._id_count:
-            self._is_dense, group_ids = True, np.arange(self._id_count)
+        if not self.strides or (may_fill_gaps and self._has_most_ids()):
+            self._is_dense = True
+            group_ids = _FIRST_IDS[: self._id_count] if self._id_count <= len(_FIRST_IDS) else np.arange(self._id_count)
         else:
             group_ids = np.concatenate([np.zeros(0, np.int64), *map(self._list_ids, choices)])
             self._is_dense = self._id_count <= _MIN_DENSE_ID_COUNT + 8 * len(group_ids)
             group_ids = _list_distinct_ids(group_ids, self._id_count) if self._is_dense else np.unique(group_ids)
         self._set_group_ids(group_ids)
         check_group_count(self.cell_count, _MAX_CANDIDATE_COUNT)
+
+    def _has_most_ids(self) -> bool:
+        """The strata of a set of grouped columns have distinct ids."""
+        for choice in self._choices:
+            if len(choice.strata) >= _MIN_FILLED_SHARE * self._id_count and self.axes.keys() >= set(choice.columns):
+                return True
+        return False
 
     def _list_ids(self, choice: StratumChoice) -> np.ndarray:
         group_ids = np.unique(choice.group_ids) if choice.open_axes else choice.group_ids

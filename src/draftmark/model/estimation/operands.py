@@ -165,11 +165,14 @@ def check_overflow(view: SynopsisView, magnitude: float) -> None:
         raise build_needs_exact_error("the totals of the aggregated value can overflow in models")
 
 
+def _list_nullable_synopses(view: SynopsisView, name: str) -> set[int]:
+    return {index for index, value in enumerate(view.get_shared(describe_columns, name)) if value.may_be_null}
+
+
 def can_be_null(grouping: Grouping, conditions: Conditions, operand: Operand) -> bool:
     view = grouping.view
-    if isinstance(operand, str) and not any(
-        [value.may_be_null for value in view.get_shared(describe_columns, operand)]
-    ):
-        return False
-    choices = grouping.get_choices(conditions)
-    return any(describe_operand(view, choice.synopsis_index, conditions, operand).may_be_null for choice in choices)
+    if not isinstance(operand, str):
+        choices = grouping.get_choices(conditions)
+        return any(describe_operand(view, choice.synopsis_index, conditions, operand).may_be_null for choice in choices)
+    indices = () if conditions.excludes_null(operand) else view.get_shared(_list_nullable_synopses, operand)
+    return bool(indices) and any(choice.synopsis_index in indices for choice in grouping.get_choices(conditions))

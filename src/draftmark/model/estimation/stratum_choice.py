@@ -187,7 +187,7 @@ def _fill_choice(
 
 
 def _list_all_strata(
-    view: SynopsisView, index: int, columns: tuple[str, ...], *strides: int
+    view: SynopsisView, index: int, columns: tuple[str, ...], strides: tuple[int, ...]
 ) -> tuple[np.ndarray, np.ndarray]:
     codes = view.synopses[index].stratum_codes[columns]
     group_ids = np.zeros(codes.shape[1], np.int64)
@@ -206,7 +206,8 @@ def choose_strata(
     fewest parts.
     """
     masks, times = conditions.code_masks, conditions.time_ranges
-    names, categories = tuple(sorted({*strides, *masks})), list[int]()
+    names = tuple(sorted({*strides, *masks}))
+    categories: list[int] = []
     for name in names:
         mask_span = (get_address(masks[name]), len(masks[name])) if name in masks else (0, 0)
         categories += view.get_shared(describe_code_maps, name).address, *mask_span, strides.get(name, 0)
@@ -214,12 +215,15 @@ def choose_strata(
     time_range = (times.item(0), times.item(-1)) if len(times) and range_count else (0, -(2**63))
     matrix = np.array(categories, np.int64).reshape(-1, _STRIDE + 1)
     choices, strata, ids = _choose_sets(fields, matrix, *time_range, range_count, bool(conditions.numbers))
+    previous_columns = None
     for candidate, start, stop in choices.tolist():
         index, columns = keys[candidate]
-        own_strides = [strides.get(name, 0) for name in columns]
-        if not masks.keys().isdisjoint(columns):
+        if columns != previous_columns:
+            previous_columns, is_masked = columns, not masks.keys().isdisjoint(columns)
+            own_strides = tuple([strides.get(name, 0) for name in columns])
+        if is_masked:
             yield index, columns, strata[start:stop], ids[start:stop]
-        elif own_strides in ([], [1]):  # Other strides can depend on literals, and would fill the memory.
-            yield index, columns, *view.get_shared(_list_all_strata, index, columns, *own_strides)
+        elif own_strides in ((), (1,)):  # Other strides can depend on literals, and would fill the memory.
+            yield index, columns, *view.get_shared(_list_all_strata, index, columns, own_strides)
         else:
-            yield index, columns, *_list_all_strata(view, index, columns, *own_strides)
+            yield index, columns, *_list_all_strata(view, index, columns, own_strides)
