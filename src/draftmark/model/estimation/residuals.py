@@ -142,13 +142,15 @@ def _add_vector(
     squares = weighted * (weighted - residuals)
     if value.address:
         has_value, values = read_values(value, location, is_read)
-        value_count += count_lanes(matches & has_value)
         if prediction.has_sums:
-            counts = select(has_value, counts + weighted, counts)
-            count_variance = select(has_value, count_variance + squares, count_variance)
+            if value.null_moment >= 0:  # Otherwise these equal the sums of the rows.
+                value_count += count_lanes(matches & has_value)
+                counts = select(has_value, counts + weighted, counts)
+                count_variance = select(has_value, count_variance + squares, count_variance)
             products = squares * values
             total, variance, covariance = total + weighted * values, variance + products * values, covariance + products
         else:
+            value_count += count_lanes(matches & has_value)
             count_residuals = select(matches & has_value, 1.0, 0.0) + mismatch_residuals * prediction.substitutes[0]
             residuals = select(matches, values, 0.0) + mismatch_residuals * prediction.substitutes[1]
             factors = weights * weights - weights
@@ -214,6 +216,8 @@ def _add_vectors(
                 columns, prediction, locate_copied_vector(sample, vectors, index), times, weighting, sums
             )
             index += 1
+    if prediction.has_sums and columns[2].null_moment < 0:
+        sums = sums[0], sums[0], sums[2], sums[3], sums[3], sums[5], sums[6], sums[7], sums[7], sums[9]
     add_lane_sums(residuals.totals.ctypes.data, (*sums[:7], broadcast(np.float64(sums[7]) / LANE_COUNT)))
     residuals.matches[VALUES] += sums[8]
     residuals.row_count += sums[9]
