@@ -21,7 +21,7 @@ from draftmark.sql.aggregation import RowExpression
 def _is_scattered(view: SynopsisView, choice: StratumChoice, conditions: Conditions) -> bool:
     """A filter for each part pays if bins predict a few parts, or if they resolve all."""
     stored = view.synopses[choice.synopsis_index]
-    if not choice.open_axes or choice.part_count == 1:
+    if choice.part_count == 1:
         return False
     if not all(has_bins(stored, axis.name) for axis in choice.open_axes):
         return True
@@ -42,9 +42,11 @@ def estimate_cells(
     effort: Effort,
     ranking: Ranking,
 ) -> PassResult:
-    filtered, scattered, unpredicted = list[StratumChoice](), list[StratumChoice](), None
-    for choice in grouping.get_choices(conditions):
-        (scattered if _is_scattered(grouping.view, choice, conditions) else filtered).append(choice)
+    filtered, unpredicted = grouping.get_choices(conditions), None
+    scattered = [choice for choice in filtered if choice.open_axes and _is_scattered(grouping.view, choice, conditions)]
+    if scattered:
+        indices = {choice.synopsis_index for choice in scattered}
+        filtered = [choice for choice in filtered if choice.synopsis_index not in indices]
     request = prepare_pass(grouping, filtered, conditions, operand, targets)
     for choice, row_budget in zip(
         scattered, share_row_budget(grouping.view, scattered, effort) if scattered else (), strict=True
