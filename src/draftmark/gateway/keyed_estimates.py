@@ -4,7 +4,6 @@ The two sets of models divide the miss rate, and their bounds combine by interva
 """
 
 import dataclasses
-import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -18,16 +17,15 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.estimates import take_groups
 from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import DEFAULT_EFFORT, ModelSet
+from draftmark.model.estimation.surviving_rows import locate_groups
 from draftmark.scan.predicates import list_conjuncts
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Interval, Measure, RangeCondition
-from draftmark.sql.arrays import find_rows
 from draftmark.sql.execution.precision import convert_to_floats
 from draftmark.sql.expressions import build_needs_exact_error
 
 _ROWS = Measure("count")
 _OPPOSITE_FUNCTIONS = {"min": "max", "max": "min"}
 _STORED_MISS_SHARE = 0.8  # The replaced rows are fewer, so their intervals can afford the larger quantile.
-_SEARCH_BUDGET_SHARES = (1 / 32, 1.0)  # Most groups have a surviving row among their first sampled ones.
 _ROUNDING_SHARE = 2.0**-44  # Of the magnitude of the terms of a sum.
 _MAX_EXACT_ERROR = 1e-10  # Relative. The models call a sum with less rounding exact.
 _MAX_INTEGER, _MAX_EXACT_INTEGER = 2.0**62, 2.0**53
@@ -56,13 +54,16 @@ def _build_refusal(cause: str) -> DraftmarkError:
 class _Side:
     """The estimates of one set of models, for the groups of the stored rows. An index of -1 is a group without rows."""
 
-    def __init__(self, aggregation: Aggregation, estimates: GroupEstimates, indices: np.ndarray) -> None:
+    def __init__(self, aggregation: Aggregation, estimates: GroupEstimates, indices: np.ndarray | None = None) -> None:
         self.intervals = dict(zip(aggregation.measures, estimates.measures, strict=True))
         self._limits = estimates.limits
         self._indices = indices
+        self._integers: dict[Measure, np.ndarray] = {}
 
     def _select_groups(self, values: np.ndarray, default: float) -> np.ndarray:
-        return np.column_stack([values, np.full(len(values), default, values.dtype)])[:, self._indices]
+        if self._indices is None:
+            return np.ascontiguousarray(values)
+        return np.column_stack([values, np.full(len(values), default, values.dtype)]).take(self._indices, 1)
 
     def get_floats(self, measure: Measure) -> np.ndarray:
         """Return [(estimate, low, high), group], with NaN for NULL. An estimate without bounds is its only value."""
@@ -73,9 +74,12 @@ class _Side:
         return self._select_groups(np.where(np.isnan(values) & [[False], [True], [True]], values[0], values), np.nan)
 
     def get_integers(self, measure: Measure) -> np.ndarray:
-        """Like `get_floats`, with 0 for NULL."""
-        arrays = [each.cast(pa.int64()).fill_null(0).to_numpy() for each in _list_arrays(self.intervals[measure])]
-        return self._select_groups(np.array(arrays), 0)
+        """Like `get_floats`, with 0 for NULL. The caller must not change the result."""
+        if measure not in self._integers:
+            arrays = [each.cast(pa.int64()) for each in _list_arrays(self.intervals[measure])]
+            numbers = [(each.fill_null(0) if each.null_count else each).to_numpy() for each in arrays]
+            self._integers[measure] = self._select_groups(np.array(numbers), 0)
+        return self._integers[measure]
 
     def get_count_limits(self, measure: Measure) -> np.ndarray:
         _, low, high = self.get_integers(measure)
@@ -101,11 +105,17 @@ class _Count(NamedTuple):
         """SQL reads this as a proof."""
         return self.limits[0] > 0
 
-    def add_proofs(self, is_positive: np.ndarray) -> None:
-        self.limits[0] = np.maximum(self.limits[0], is_positive)
-        np.maximum(self.values, is_positive, out=self.values)
-        self.values[2] += (self.values[1] == self.values[2]) & (self.values[2] < self.limits[1])
-        self.values[1] -= (self.values[1] == self.values[2]) & (self.values[1] > self.limits[0])
+    def find_provable_groups(self) -> np.ndarray:
+        """Return the groups that lack a proof, and have enough sampled rows for a search to be worth its time."""
+        return (self.limits[0] == 0) & (2 * self.values[1] > self.values[0])
+
+    def add_proofs(self, indices: np.ndarray) -> None:
+        """Only an exact count has zero width."""
+        self.limits[0, indices] = self.limits[0, indices].clip(1)
+        values, (lows, highs) = self.values[:, indices].clip(1), self.limits[:, indices]
+        values[2] += (values[1] == values[2]) & (values[2] < highs)
+        values[1] -= (values[1] == values[2]) & (values[1] > lows)
+        self.values[:, indices] = values
 
 
 def _subtract_counts(stored: _Side, replaced: _Side, measure: Measure) -> _Count:
@@ -135,7 +145,7 @@ def _subtract_sums(stored: _Side, replaced: _Side, measure: Measure, count: _Cou
     terms = [np.nan_to_num(side.get_floats(measure)) for side in (stored, replaced)]
     are_floats = [pa.types.is_floating(side.intervals[measure].low.type) for side in (stored, replaced)]
     if is_integer := not any(are_floats) and max(np.abs(each).max(initial=0) for each in terms) < _MAX_INTEGER:
-        terms = [side.get_integers(measure) for side in (stored, replaced)]
+        terms = [side.get_integers(measure).copy() for side in (stored, replaced)]
     may_be_absent = count.replaced[1] == 0  # The bounds of a sum hold only if it has a value.
     terms[1][1:] = np.where(may_be_absent, [terms[1][1].clip(None, 0), terms[1][2].clip(0)], terms[1][1:])
     values = _subtract_bounds(*terms)
@@ -203,14 +213,6 @@ def _subtract_measure(stored: _Side, replaced: _Side, measure: Measure, count: _
     return Interval(estimate, low, high, may_be_null)
 
 
-def _locate_groups(groups: GroupEstimates, others: GroupEstimates) -> np.ndarray:
-    """Return the index in `others` of each of `groups`, or -1."""
-    if not groups.keys:
-        return np.full(groups.group_count, others.group_count - 1)
-    keys = [pa.concat_arrays([other.cast(own.type), own]) for other, own in zip(others.keys, groups.keys, strict=True)]
-    return find_rows(keys, others.group_count, groups.group_count)
-
-
 def _subtract_groups(
     aggregation: Aggregation, groups: GroupEstimates, stored: _Side, replaced: _Side, counts: dict[Measure, _Count]
 ) -> GroupEstimates:
@@ -266,7 +268,7 @@ class KeyedModelSet(ModelSet):
         request = derive_request(values if is_complete else [], 1 - _STORED_MISS_SHARE)
         request = replace(request, predicate=And((*list_conjuncts(aggregation.predicate), *conditions)))
         copies = replaced_set.estimate_groups(request, confidence, widening, effort)
-        if not _Side(request, copies, np.arange(copies.group_count)).get_count_limits(_ROWS)[1].any():
+        if not _Side(request, copies).get_count_limits(_ROWS)[1].any():
             return stored_set.estimate_groups(aggregation, confidence, widening, effort)
         if unsupported:
             raise _build_refusal("the models answer only COUNT, SUM, AVG, MIN and MAX")
@@ -274,10 +276,12 @@ class KeyedModelSet(ModelSet):
             [each for each in values if each.function in _OPPOSITE_FUNCTIONS], _STORED_MISS_SHARE
         )
         groups = stored_set.estimate_groups(stored_request, confidence, widening, effort)
-        stored = _Side(stored_request, groups, np.arange(groups.group_count))
-        replaced = _Side(request, copies, _locate_groups(groups, copies))
+        stored = _Side(stored_request, groups)
+        replaced = _Side(request, copies, locate_groups(groups, copies))
         with np.errstate(all="ignore"):
-            counts = {each: _subtract_counts(stored, replaced, each) for each in measures if each.function == "count"}
+            counts = {
+                each: _subtract_counts(stored, replaced, each) for each in stored.intervals if each.function == "count"
+            }
             if not is_complete and self.schema.time_column:
                 self._prove_counts(aggregation, groups, counts, effort)
             return _subtract_groups(aggregation, groups, stored, replaced, counts)
@@ -285,21 +289,22 @@ class KeyedModelSet(ModelSet):
     def _prove_counts(
         self, aggregation: Aggregation, groups: GroupEstimates, counts: dict[Measure, _Count], effort: Effort
     ) -> None:
-        """Search the sample for a row of each group that is likely, but that hard limits do not prove."""
+        """Search the sample for a row of each group whose count is precise, but that hard limits do not prove."""
         stored_set, replaced_set, _ = self.parts
-        for share, measure in itertools.product(_SEARCH_BUDGET_SHARES, reversed(counts)):
-            count = counts[measure]
-            if not ((count.values[1] > 0) & ~count.find_positive_groups()).any():
-                continue
-            search_effort = effort._replace(sampled_row_budget=share * effort.sampled_row_budget)
-            try:
-                found = stored_set.find_surviving_groups(replaced_set, aggregation, measure, search_effort)
-            except DraftmarkError as error:
-                if error.code is not ErrorCode.NEEDS_EXACT:
-                    raise
-                return  # The totals know a column that the sample lacks.
-            for each in (count, counts[_ROWS]):
-                each.add_proofs(_locate_groups(groups, found) >= 0)
+        is_searched = np.any([each.find_provable_groups() for each in counts.values()], 0)
+        if not len(indices := np.flatnonzero(is_searched)):
+            return
+        searched = GroupEstimates(tuple(key.take(indices) for key in groups.keys), (), len(indices))
+        try:
+            search = stored_set.open_survivor_search(replaced_set, aggregation, searched)
+            for measure, count in reversed(counts.items()):
+                if (is_open := count.find_provable_groups()[indices]).any():
+                    found = indices[search.find_positive_groups(measure, is_open, effort)]
+                    count.add_proofs(found)
+                    counts[_ROWS].add_proofs(found)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.NEEDS_EXACT:  # The totals can know a column that the sample lacks.
+                raise
 
     def explain_aggregation(self, aggregation: Aggregation, confidence: float) -> list[str]:
         stored_set, replaced_set, _ = self.parts

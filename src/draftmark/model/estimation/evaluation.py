@@ -44,7 +44,7 @@ _TARGETS = {"count": VALUES, "sum": SUM, "avg": MEAN, "stddev": MEAN}
 _PassKey = tuple[Predicate, Operand]  # A measure's filter and operand.
 
 
-def _plan_measure(view: SynopsisView, measure: Measure) -> tuple[_PassKey, int | None]:
+def plan_measure(view: SynopsisView, measure: Measure) -> tuple[_PassKey, int | None]:
     """Return the pass that `measure` needs, and the target that it refines."""
     name = measure.column
     if measure.function == "count_distinct":
@@ -80,7 +80,7 @@ class Evaluation:
             if measure.function in ("min", "max") and (found := _find_table_extreme(view, aggregation, measure)):
                 self._known[measure] = found
                 continue
-            (filter_, operand), target = _plan_measure(view, measure)
+            (filter_, operand), target = plan_measure(view, measure)
             planned.append((measure, filter_, operand, target))
             if isinstance(operand, str):
                 columns[filter_] = operand

@@ -17,11 +17,11 @@ from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import compute_quantile
 from draftmark.model.estimation.sampled_rows import decode_rows
 from draftmark.model.estimation.store import StoredSynopsis
-from draftmark.model.estimation.surviving_rows import find_surviving_groups
+from draftmark.model.estimation.surviving_rows import SurvivorSearch
 from draftmark.model.estimation.table_view import MergedDictionary, SynopsisView, collect_all_columns
 from draftmark.model.estimation.top_groups import estimate_frequent_values, estimate_top_groups
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.sql.aggregation import Aggregation, GroupEstimates, Measure
+from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.expressions import build_needs_exact_error
 
 DEFAULT_EFFORT = Effort()
@@ -92,11 +92,10 @@ class ModelSet:
         self.diagnostics = {"read_rows": evaluation.read_row_count}
         return groups
 
-    def find_surviving_groups(
-        self, replaced: "ModelSet", aggregation: Aggregation, count: Measure, effort: Effort
-    ) -> GroupEstimates:
-        """Return some groups in which `count` is positive without the rows that `replaced` has copies of."""
-        return find_surviving_groups(self._view, replaced.models, aggregation, count, effort)
+    def open_survivor_search(
+        self, replaced: "ModelSet", aggregation: Aggregation, groups: GroupEstimates
+    ) -> SurvivorSearch:
+        return SurvivorSearch(self._view, replaced.models, aggregation, groups)
 
     def explain_aggregation(self, aggregation: Aggregation, confidence: float) -> list[str]:
         """Describe the models that answer, and the width of each measure's intervals and of its hard limits."""
