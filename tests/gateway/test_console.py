@@ -166,6 +166,14 @@ def test_numeric_keys_and_totals_keep_their_digits(page, session):
     expect(page.locator("#summary")).not_to_contain_text("confidence")
 
 
+def test_float_totals_are_shown_without_their_rounding_errors(page, session):
+    table = session.create_table("small DOUBLE PRECISION, large DOUBLE PRECISION")
+    session.insert_columns(table, small=[0.1, 0.2], large=[123456789012345.0, 1.0])
+    run_query(page, f"SELECT SUM(small), SUM(large) FROM {table}", "exact")
+    expect(page.locator("#result td")).to_have_text(["0.3", "123,456,789,012,346"])
+    expect(page.locator("#result td span").first).to_have_attribute("title", "0.30000000000000004")
+
+
 def test_first_slow_click_on_run_signs_in_and_runs(page, cluster, shipments_table):
     page.fill("#sql", "SELECT 41 + 1")
     page.fill("#token", f" {cluster.token}")

@@ -20,6 +20,7 @@ _MAX_COPIED_BYTES = 64 << 10
 _ANSWER_FIELD_NAMES = (
     *("confidence", "watermark", "status", "lagging_shards", "max_error_met", "rows_scanned", "command"),
     *("bound_indices", "may_be_empty_index", "retained_since", "now", "group_ids", "schema_id", "time_bucket_us"),
+    "float_indices",
 )
 
 
@@ -112,7 +113,12 @@ def _list_answer_values(result: QueryResult, schema: pa.Schema) -> tuple[Any, ..
         result.group_ids,
         result.schema_id,
         result.time_bucket_us,
+        None if result.schema_id is None else _list_float_indices(schema),  # Both are for the console.
     )
+
+
+def _list_float_indices(schema: pa.Schema) -> tuple[int, ...]:
+    return tuple(index for index, data_type in enumerate(schema.types) if pa.types.is_floating(data_type))
 
 
 def _name_answer_values(values: tuple[Any, ...]) -> dict[str, Any]:

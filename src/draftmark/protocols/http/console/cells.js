@@ -8,6 +8,7 @@ const ROUNDING_TOLERANCE = 1e-9;
 
 export const MAX_ERROR = 0.02;
 const MAX_NAMED_GROUP_COUNT = 20;
+const FLOAT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 12, maximumFractionDigits: 0, roundingPriority: "morePrecision" });
 
 // By row, the JSON text of its numbers: a double does not keep all digits of a NUMERIC.
 const numberTexts = new WeakMap();
@@ -89,14 +90,19 @@ export function describeWideAnswer(answer, measureIndices) {
   return `Imprecise answer. ${parts.join(" ") || "The estimates do not decide which rows or values belong in it."}`;
 }
 
-export function createMeasureCell(row, index, exactRow) {
+// The last digits of a float total are rounding errors. Those before the decimal point are always shown.
+function formatExact(row, index, isFloat) {
+  return isFloat && typeof row[index] === "number" ? FLOAT_FORMAT.format(row[index]) : formatAllDigits(row, index);
+}
+
+export function createMeasureCell(row, index, exactRow, isFloat) {
   const interval = describeInterval(row, index), title = formatAllDigits(row, index);
-  const nodes = [createElement("span", { title, class: isWide(row, index) ? "wide" : "" }, interval ? formatRounded(row, index) : title)];
+  const nodes = [createElement("span", { title, class: isWide(row, index) ? "wide" : "" }, interval ? formatRounded(row, index) : formatExact(row, index, isFloat))];
   if (interval) nodes.push(createNote("muted", interval));
   if (exactRow) {
     const className = { true: "covered", false: "missed", undefined: "muted" }[isCovered(row, index, exactRow[index])];
     const isRounded = interval && !Number.isInteger(exactRow[index]), digits = formatAllDigits(exactRow, index);
-    nodes.push(createElement("div", { class: className, title: digits }, `exact ${isRounded ? formatRounded(exactRow, index) : digits}`));
+    nodes.push(createElement("div", { class: className, title: digits }, `exact ${isRounded ? formatRounded(exactRow, index) : formatExact(exactRow, index, isFloat)}`));
   }
   return nodes;
 }

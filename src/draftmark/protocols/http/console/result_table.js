@@ -30,7 +30,7 @@ export function renderRows(result, onSort) {
     return [button];
   };
   const createCell = (rowIndex, index) => (measureIndices.includes(index)
-    ? createMeasureCell(answer.rows[rowIndex], index, check?.exactRows[rowIndex])
+    ? createMeasureCell(answer.rows[rowIndex], index, check?.exactRows[rowIndex], answer.float_indices?.includes(index))
     : formatKey(answer.rows[rowIndex], index));
   const table = createTable(
     [...valueIndices.map(createHeader), ...(hasNotes ? [""] : [])],
