@@ -50,7 +50,7 @@ def test_a_row_does_not_depend_on_its_batch(generator):
 
 
 @pytest.mark.parametrize(
-    "name", ["freight", "payments", "wide", "shipments_2", "ad_bids", "cdn_requests", "attack_cycles"]
+    "name", ["freight", "payments", "wide", "shipments_2", "ad_bids", "cdn_requests", "mobile_usage", "attack_cycles"]
 )
 def test_seed_determines_the_rows_and_time_continues_past_the_data_set(name):
     first, same, other = (create_generator(name, seed, 1000) for seed in (1, 1, 2))

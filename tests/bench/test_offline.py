@@ -44,7 +44,7 @@ def test_truths_of_prefixes_count_only_their_rows(monkeypatch):
 
 @pytest.mark.parametrize(
     ("name", "statement_count"),
-    [("shipments_2", 82), ("ad_bids", 58), ("cdn_requests", 28), ("lineitem", 4), ("flights", 9)],
+    [("shipments_2", 82), ("ad_bids", 58), ("cdn_requests", 28), ("mobile_usage", 20), ("lineitem", 4), ("flights", 9)],
 )
 def test_duckdb_answers_to_own_statements_score_as_exact(name, statement_count):
     generator, queries = create_generator(name, 1, 20_000), read_own_statements(name, name)

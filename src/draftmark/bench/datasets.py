@@ -14,6 +14,7 @@ from draftmark.bench.flights import create_flights_generator
 from draftmark.bench.freight import FreightGenerator, ManyToManyGenerator
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.lineitem import create_lineitem_generator
+from draftmark.bench.mobile_usage import MobileUsageGenerator
 from draftmark.bench.payments import PaymentGenerator
 from draftmark.bench.shipments import ShipmentGenerator
 from draftmark.bench.wide import WideGenerator
@@ -31,6 +32,7 @@ GENERATORS: dict[str, Callable[[int, int], RowGenerator]] = {
     **{name: partial(ShipmentGenerator, name, columns) for name, columns in SHIPMENT_GROUP_COLUMNS.items()},
     "ad_bids": AdBidGenerator,
     "cdn_requests": CdnRequestGenerator,
+    "mobile_usage": MobileUsageGenerator,
     "lineitem": create_lineitem_generator,
     "flights": create_flights_generator,
     **{name: partial(table.create_generator, name) for name, table in ATTACK_TABLES.items()},

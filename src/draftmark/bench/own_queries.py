@@ -18,6 +18,7 @@ _STATEMENT_FILES = {
     **dict.fromkeys(SHIPMENT_GROUP_COLUMNS, "shipments.sql"),
     "ad_bids": "ad_bids.sql",
     "cdn_requests": "cdn_requests.sql",
+    "mobile_usage": "mobile_usage.sql",
     "lineitem": "lineitem.sql",
     "flights": "flights.sql",
 }

@@ -20,7 +20,7 @@ from draftmark.bench.target import Target
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY
 from draftmark.cli.bench_options import POSITIVE_INTEGER, Count, Report, output_report, pass_target
 
-_WIDE_TABLES = ("wide", "ad_bids", "cdn_requests", *SHIPMENT_GROUP_COLUMNS)
+_WIDE_TABLES = ("wide", "ad_bids", "cdn_requests", "mobile_usage", *SHIPMENT_GROUP_COLUMNS)
 _WIDE_ROW_SHARE = 0.4
 _MAX_ATTACK_ROW_COUNT = 2_000_000
 
