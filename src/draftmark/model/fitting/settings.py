@@ -25,7 +25,7 @@ class FittingSettings(msgspec.Struct, frozen=True):
 
     exact_row_count: int = 8192  # A sample may always have this many rows.
     small_table_sample_count: int = 3_000_000
-    large_table_sample_rate: float = 0.03
+    large_table_sample_rate: float = 0.029  # Rows that outgrow their plan's pilot sample raise it by a few percent.
     size_weight: float = 2.0  # 0 gives all rows the same inclusion probability.
 
     # A stratum's resolution is proportional to weight * row_count ** resolution_exponent.
