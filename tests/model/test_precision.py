@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from draftmark.model.estimation.cell_models import TableGuesses
 from draftmark.model.estimation.cell_state import ROWS, SUM, UNSUMMED, VALUES, Predictor, create_cells
 from draftmark.model.estimation.intervals import CENTER, MEAN, VARIANCE
 from draftmark.model.estimation.priors import fill_priors
@@ -12,6 +13,7 @@ from tests.model.model_helpers import draw_zipf, encode_text
 from tests.model.test_misleading_inputs import ROW_COUNT, ModelledTable
 
 QUANTILE = 2.24
+NO_GUESSES = TableGuesses(0.0, 0.0, 1.0)
 
 
 def create_filtered_cells(cell_count, row_count=100_000):
@@ -26,7 +28,7 @@ def estimate_counts(cells, totals, predictor, intervals):
     """`intervals` are each cell's (CENTER, LOWER, UPPER, VARIANCE)."""
     results = np.zeros((len(cells), MEAN + 1, VARIANCE + 1))
     results[:, ROWS] = intervals
-    choose_estimates(cells, totals, predictor, QUANTILE, 0.02, np.array([ROWS]), results)
+    choose_estimates(cells, totals, predictor, NO_GUESSES, QUANTILE, 0.02, np.array([ROWS]), results)
     return results[:, ROWS, CENTER]
 
 

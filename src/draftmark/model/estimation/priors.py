@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from draftmark.model.estimation.cell_models import has_one_sign
 from draftmark.model.estimation.cell_state import FIRST_FILTER_FEATURE, ROWS, SUM, UNSUMMED, VALUES, Predictor
 from draftmark.model.estimation.cholesky import solve_in_place
 from draftmark.model.estimation.intervals import compute_substitutes
@@ -55,16 +56,16 @@ def fill_priors(
 
     `mean` and `magnitude` are the value's in the whole table.
     """
-    has_one_sign = abs(mean) > 0.9 * magnitude
+    is_one_signed = has_one_sign(mean, magnitude)
     for index in range(len(cells)):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
         cell, totals = cells[index], feature_totals[index]
         value_count, total = cell.model[VALUES] + cell.resolved[VALUES], cell.model[SUM] + cell.resolved[SUM]
         predictor.substitutes[index, 0], predictor.substitutes[index, 1] = compute_substitutes(cell, mean)
-        scale = abs(total + mean) / (value_count + 1) if has_one_sign else magnitude
+        scale = abs(total + mean) / (value_count + 1) if is_one_signed else magnitude
         inverse_scales[index] = inverse_scale = 1 / max(scale, 1e-3 * magnitude, 1e-300)
         sum_weight = 0.0
-        if has_one_sign and cell.feature_count > 1 and totals[1, VALUES] > 0:
+        if is_one_signed and cell.feature_count > 1 and totals[1, VALUES] > 0:
             sum_weight = _SUM_WEIGHT * (totals[1, SUM] / totals[1, VALUES] * inverse_scale) * inverse_scale
         _linearize_product(cell, totals, sum_weight if abs(sum_weight) < np.inf else 0.0, predictor.coefficients[index])
 

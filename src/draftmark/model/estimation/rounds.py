@@ -12,6 +12,7 @@ from draftmark.model.estimation.allocation import (
     plan_first_round,
     plan_next_round,
 )
+from draftmark.model.estimation.cell_models import TableGuesses
 from draftmark.model.estimation.cell_state import (
     MATCH,
     NOISE,
@@ -125,6 +126,18 @@ def _take_items(values: np.ndarray, indices: np.ndarray) -> np.ndarray:
     return items
 
 
+@compile_hot_kernel
+def _compute_uncontrolled_pass_rate(table: SourceTable) -> float:
+    """Return the mean over the sources."""
+    total = 0.0
+    for source in table.sources:
+        rate = 1.0
+        for index in range(table.steps.shape[1], table.pass_rates.shape[1]):
+            rate *= table.pass_rates[source.filter_index, index]
+        total += rate
+    return total / max(len(table.sources), 1)
+
+
 @compile_kernel
 def run_rounds(
     all_sources: SourceTable,
@@ -208,6 +221,7 @@ def run_rounds(
         if not len(indices):
             break
     if quantile < np.inf:
-        choose_estimates(cells, feature_totals, predictor, quantile, effort.max_error, targets, intervals)
+        guesses = TableGuesses(mean, magnitude, _compute_uncontrolled_pass_rate(table))
+        choose_estimates(cells, feature_totals, predictor, guesses, quantile, effort.max_error, targets, intervals)
     store_active_cells(active, cells, residuals, intervals, results)
     return read_row_count
