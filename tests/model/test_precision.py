@@ -24,11 +24,11 @@ def create_filtered_cells(cell_count, row_count=100_000):
     return cells, totals, Predictor(np.zeros((cell_count, 6)), np.zeros((cell_count, 2)), np.zeros(cell_count, int))
 
 
-def estimate_counts(cells, totals, predictor, intervals):
+def estimate_counts(cells, totals, predictor, intervals, guesses=NO_GUESSES):
     """`intervals` are each cell's (CENTER, LOWER, UPPER, VARIANCE)."""
     results = np.zeros((len(cells), MEAN + 1, VARIANCE + 1))
     results[:, ROWS] = intervals
-    choose_estimates(cells, totals, predictor, NO_GUESSES, QUANTILE, 0.02, np.array([ROWS]), results)
+    choose_estimates(cells, totals, predictor, guesses, QUANTILE, 0.02, np.array([ROWS]), results)
     return results[:, ROWS, CENTER]
 
 
@@ -91,6 +91,34 @@ def test_slices_without_bins_get_the_pass_rates_of_the_other_slices_of_their_cel
     totals[:, 2, ROWS], cells["model"][:, ROWS] = rates * totals[:, 1, ROWS], (rates + 0.5) * 25_000
     intervals = [describe_total(rate * 50_000, 100) for rate in rates[:-1]] + [describe_total(30_000, 5000)]
     assert estimate_counts(cells, totals, predictor, intervals)[-1] == pytest.approx(0.65 * 50_000, rel=0.01)
+
+
+def test_unread_cell_alone_gets_the_pass_rates_of_its_bins_and_of_the_filters_without_bins():
+    cells, totals, predictor = create_filtered_cells(1)
+    totals[:, 1:, ROWS] /= 2
+    totals[:, 2, ROWS] = 0.8 * totals[:, 1, ROWS]
+    [estimate] = estimate_counts(cells, totals, predictor, [(3250, 0, 1e5, np.inf)], TableGuesses(0.0, 0.0, 0.1))
+    assert estimate == pytest.approx(100_000 * 0.8 * 0.5 * 0.1, rel=0.001)
+
+
+def test_cell_without_bins_gets_the_pass_rate_of_the_cells_with_its_mean():
+    cells, totals, predictor = create_filtered_cells(41)
+    means = np.append(np.geomspace(50, 200, 40), 180)
+    cells["feature_count"], cells["model"][:, VALUES], cells["model"][:, SUM] = 1, 25_000, 25_000 * means
+    expected = 25_000 * (means / 100) ** 0.7
+    intervals = [describe_total(count, 100) for count in expected[:-1]] + [describe_total(30_000, 10_000)]
+    estimates = estimate_counts(cells, totals, predictor, intervals, TableGuesses(100.0, 100.0, 1.0))
+    assert estimates[-1] == pytest.approx(expected[-1], rel=0.01)
+
+
+def test_cells_trust_their_models_more_if_their_filters_cut_few_rows():
+    random, (cells, totals, predictor) = np.random.default_rng(2), create_filtered_cells(600)
+    is_cut = np.arange(600) % 2 == 1
+    totals[is_cut, 3, ROWS] = 50_000
+    expected = 25_000 * random.lognormal(0, np.where(is_cut, 0.1, 0.002))
+    intervals = [describe_total(center, 500) for center in random.normal(expected, 500)]
+    errors = estimate_counts(cells, totals, predictor, intervals) - expected
+    assert errors[~is_cut].std() < 200 and errors[is_cut].std() < 550
 
 
 @pytest.mark.parametrize("center", [25_000, 26_000])
