@@ -56,7 +56,7 @@ def test_plan_survives_encoding(name):
     assert decoded.sampled_row_bytes == shared.sampled_row_bytes
 
 
-@pytest.mark.parametrize(("row_count", "max_rate"), [(8192, 1), (10**6, None), (8 * 10**7, 3 / 80), (10**12, 0.03)])
+@pytest.mark.parametrize(("row_count", "max_rate"), [(8192, 1), (10**6, None), (8 * 10**7, 3 / 80), (10**12, 0.029)])
 def test_sample_uses_the_budget_of_its_table_size(row_count, max_rate):
     schema, rows = TABLES["ordinary"](np.random.default_rng(3))
     counting_plan, budget = create_counting_plan(schema, rows, SETTINGS), Budget(10_000, 1)
