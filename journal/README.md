@@ -21,6 +21,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [Deleting the mixtures](deleting-the-mixtures.md)
 - [The auditor's test](auditor.md)
 - [Dividing a budget of sampled rows](budget-allocation.md)
+- [The regression of the models' errors](error-regression.md)
 - [Accuracy at 60 TB](sixty-terabytes.md)
 
 ## Training

@@ -6,6 +6,8 @@ within 2%. The allocation gave each cell a part that grew with its size, so unde
 **Decision.** After a small first round, a knapsack chooses how many octaves each cell reads next. Under load, rows also have a price.
 The regression of the models' errors now corrects by a ratio. **A busy gateway needs a budget of at least 1.5M.**
 
+[The regression](error-regression.md) was replaced later.
+
 A figure is "certified; within 2%", and a pair is for cells with 10,000+ / 100,000+ rows. The table is `freight`, with 400M rows
 streamed on one host, unless stated. Each figure is one draw of the sample. Neither change affects nodes or traffic.
 
