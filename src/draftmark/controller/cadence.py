@@ -8,6 +8,7 @@ IDLE_INTERVAL_S = 6.0  # Once no rows have arrived for IDLE_DELAY_S. A tick cost
 IDLE_DELAY_S = 60.0
 _RATE_TIME_CONSTANT_S = 5.0
 _GATEWAY_TIMEOUT_S = 2.5
+_MAX_REPORT_INTERVAL_S = 1.5  # Of a gateway that is running. Its long poll takes 1 s.
 
 
 def choose_tick(previous_tick: int, wall_time_us: int, elapsed_us: int) -> int:
@@ -93,6 +94,17 @@ class GatewayTracker:
 
     def has_busy_gateway(self, now_s: float) -> bool:
         return now_s - self._busy_at_s < _GATEWAY_TIMEOUT_S
+
+    def is_advancing(self, published_digest: str, staged_digest: str, now_s: float) -> bool:
+        """Return whether a running gateway has loaded the published manifest, and has yet to load the staged one.
+
+        Publishing would make its queries wait. Those of a gateway that lacks both manifests wait in any case.
+        """
+        return any(
+            published_digest in report.ready_digests and staged_digest not in report.ready_digests
+            for report in self._reports.values()
+            if now_s - report.received_at_s < _MAX_REPORT_INTERVAL_S
+        )
 
     def is_prefetched(self, digest: str, now_s: float) -> bool:
         self._reports = {

@@ -55,6 +55,7 @@ from draftmark.storage.model_transfer import FileDistributor, FileDownload
 logger = logging.getLogger(__name__)
 
 PREFETCH_TIMEOUT_S = 2.0
+MAX_PREFETCH_TIMEOUT_S = 6.0  # While a gateway is advancing. See journal/slow-builds.md.
 _RETRY_DELAY_S = 0.25
 _MAX_ISSUE_DURATION_S = 2.0
 # With the coordinator, before a view is copied. One that is copied but not published ends the witnesses' leases.
@@ -389,9 +390,7 @@ class Publisher:
             self._staged = staged = (manifest, file)
             self._staging_changed.notify()
             timer.end_stage("store")
-            deadline_s = time.monotonic() + PREFETCH_TIMEOUT_S
-            while not self._is_prefetched(staged[1].digest) and time.monotonic() < deadline_s:
-                await self._demand_changed.wait(0.1)
+            await self._wait_for_prefetch(file.digest)
             timer.end_stage("prefetch")
         if VIEW_KEY not in self._revisions:
             await self._read_view_record()
@@ -405,6 +404,15 @@ class Publisher:
         await self._write_view_record(record)
         self._published, self._published_tick = staged, tick
         timer.log_stages("commit")
+
+    async def _wait_for_prefetch(self, digest: str) -> None:
+        """Until the publication, gateways answer from the previous view. After it, their queries wait for the load."""
+        start_s, published_digest = time.monotonic(), self._published[1].digest if self._published else ""
+        while not self._is_prefetched(digest):
+            is_advancing = self._gateways.is_advancing(published_digest, digest, time.monotonic())
+            if time.monotonic() - start_s >= (MAX_PREFETCH_TIMEOUT_S if is_advancing else PREFETCH_TIMEOUT_S):
+                return
+            await self._demand_changed.wait(0.1)
 
     async def _require_awaited_shards(self, manifest: ViewManifest) -> None:
         entry = await self._context.coordinator.read_entry(AWAITED_SHARDS_KEY)

@@ -55,7 +55,8 @@ class ReportCollector:
         hosts = defaultdict(str, {node_id: node.host_id for node_id, node in topology.nodes.items()})
         controller_id = topology.controller.node_id if topology.controller else ""
         # This host's slot count stands for every host's. It sets only the number of reports.
-        return group_sources(candidates, hosts, row_count, count_training_slots(), controller_id)
+        row_bytes = self._request.schema.raw_row_bytes
+        return group_sources(candidates, hosts, row_count, row_bytes, count_training_slots(), controller_id)
 
     async def collect_reports(self, task: ReportTask, handle_report: ReportHandler) -> None:
         """Pass on each report that has rows, once its task has succeeded. A failed task's output is discarded."""

@@ -17,11 +17,17 @@ Group = tuple[ReportSource, ...]  # The first source's node trains.
 Candidates = Sequence[Sequence[ReportSource]]  # The replicas of each shard, the preferred one first.
 
 _MIN_GROUP_ROW_COUNT = 2_500_000
+_MAX_ROW_BYTES = 64  # A wider row takes longer to fit, and its raw bytes afford more reports.
 _MIN_SPREAD_HOST_ROW_COUNT = 50_000_000  # With fewer rows on a host, its report is over 1% of their raw bytes.
 
 
 def group_sources(
-    candidates: Candidates, hosts: Mapping[str, str], row_count: int, slot_count: int, controller_id: str
+    candidates: Candidates,
+    hosts: Mapping[str, str],
+    row_count: int,
+    row_bytes: int,
+    slot_count: int,
+    controller_id: str,
 ) -> list[Group]:
     """Return at most `slot_count` groups for each host; fewer if that gives each more of the `row_count` rows."""
     shards_by_host: dict[str, list[int]] = defaultdict(list)
@@ -31,9 +37,10 @@ def group_sources(
         host_ids = {index: [hosts[each.node_id] for each in sources] for index, sources in enumerate(candidates)}
         shards_by_host, slot_count = cover_shards(host_ids), 1
     groups: list[Group] = []
+    min_row_count = _MIN_GROUP_ROW_COUNT * min(row_bytes, _MAX_ROW_BYTES) // row_bytes
     for host_id, indices in shards_by_host.items():
         replicas = [[each for each in candidates[index] if hosts[each.node_id] == host_id] for index in indices]
-        full_group_count = row_count * len(indices) // (len(candidates) * _MIN_GROUP_ROW_COUNT)
+        full_group_count = row_count * len(indices) // (len(candidates) * min_row_count)
         groups += _divide_shards(replicas, max(1, min(slot_count, len(indices), full_group_count)), controller_id)
     return groups
 

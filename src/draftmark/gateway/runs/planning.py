@@ -23,6 +23,7 @@ _RUN_BYTES_PER_FILE_BYTE, _MIN_RUN_BYTES = 12, 200_000
 _TARGET_SHARE, _RESIZE_SHARE = 0.7, 0.75  # Of a table's budget.
 _BUILD_BYTES_PER_S, _FILE_COST_S = 10_000_000, 0.003
 _MIN_PARALLEL_COST_S, _PARALLEL_BUILD_COUNT = 3.0, 8
+_MIN_TICK_PARALLEL_COST_S = 0.5  # Of the new files of a table that is being served.
 _MAX_STAND_IN_DELAY_S = 2.0
 _MAX_SPAN_COUNT = 6  # Above it, a table's runs are merged even if the sum must be thinned.
 _MAX_FAMILY_COUNTS = {True: 2, False: FittingSettings().max_live_plan_count}  # Of deltas, and of windows.
@@ -177,12 +178,18 @@ class TableFiles:
             int(min(each, self.max_run_bytes)) for each in divide_budget(demands, _TARGET_SHARE * self.budget_bytes)
         ]
 
-    def _merge_spans(self, cover: Iterable[Span], tick: int, is_due: Callable[[Span, Span, float], bool]) -> list[Span]:
+    def _merge_spans(
+        self,
+        cover: Iterable[Span],
+        tick: int,
+        is_due: Callable[[Span, Span, float], bool],
+        min_parallel_cost_s: float = _MIN_PARALLEL_COST_S,
+    ) -> list[Span]:
         """Join neighbors, the newest first. `is_due` also gets the cost of rebuilding what they have built."""
         self._families = self._families or _label_families(self.records)
         pending, merged = list(cover), list[Span]()
         missing_cost_s = sum(self.predict_cost_s(span) for span in pending if not span.runs)
-        max_piece_cost_s = max(_MIN_PARALLEL_COST_S, missing_cost_s / _PARALLEL_BUILD_COUNT)
+        max_piece_cost_s = max(min_parallel_cost_s, missing_cost_s / _PARALLEL_BUILD_COUNT)
         span_count = sum(bool(span.runs) for span in pending)
         while pending:
             older = pending.pop()
@@ -208,7 +215,9 @@ class TableFiles:
             is_cheap = self.predict_cost_s(Span(older.start, newer.stop)) <= (max_inline_cost_s or 0)
             return not added_cost_s or (is_cheap and not newer.runs)
 
-        cover = self._merge_spans(self.find_cover(runs, tick, max_inline_cost_s is not None), tick, is_due)
+        cover = self.find_cover(runs, tick, max_inline_cost_s is not None)
+        is_tick = max_inline_cost_s is not None and any(span.runs for span in cover)
+        cover = self._merge_spans(cover, tick, is_due, _MIN_TICK_PARALLEL_COST_S if is_tick else _MIN_PARALLEL_COST_S)
         return list(map(Job, cover, self._divide_budget(cover)))
 
     def plan_compaction(
