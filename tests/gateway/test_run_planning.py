@@ -143,6 +143,13 @@ def test_busy_host_adds_each_delta_to_the_earlier_ones_before_its_publication():
     assert job.span == Span(0, 10)
 
 
+@pytest.mark.parametrize(("tick_bytes", "expected"), [(TICK_BYTES, [(1, 4)]), (7_000_000, [(1, 2), (2, 3), (3, 4)])])
+def test_large_new_deltas_are_built_in_parallel(tick_bytes, expected):
+    deltas = [create_record(DELTA, tick, tick + 1, tick_bytes=tick_bytes) for tick in range(4)]
+    jobs = list_files(deltas).plan_serving([create_run(deltas[:1])], TICK_US, planning.MAX_INLINE_COST_S)
+    assert [job.span[:2] for job in jobs if not job.span.runs] == expected
+
+
 def test_no_tick_waits_for_the_run_that_retention_shortens():
     outcome = simulate_stream(500, 8, retention_us=200 * TICK_US)
     assert max(outcome.inline_costs_s) < 0.2 and np.mean(outcome.run_counts[200:]) < 12

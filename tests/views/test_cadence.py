@@ -54,6 +54,22 @@ def test_only_gateways_that_still_report_are_waited_for():
     assert tracker.is_prefetched("a", 3) and not tracker.is_prefetched("b", 3)
 
 
+@pytest.mark.parametrize(
+    ("ready_digests", "now_s", "expected"),
+    [
+        pytest.param({"published"}, 1.2, True, id="loading"),
+        pytest.param({"published"}, 2, False, id="paused"),
+        pytest.param({"published", "staged"}, 0, False, id="loaded"),
+        pytest.param({"earlier"}, 0, False, id="behind"),
+    ],
+)
+def test_gateway_advances_while_it_reports_and_lacks_only_the_staged_manifest(ready_digests, now_s, expected):
+    tracker = GatewayTracker()
+    tracker.record_report("gateway", frozenset(ready_digests), 0)
+    tracker.record_report("other", frozenset({"published", "staged"}), now_s)
+    assert tracker.is_advancing("published", "staged", now_s) is expected
+
+
 def test_one_busy_gateway_counts_until_it_stops_reporting_that():
     tracker = GatewayTracker()
     assert not tracker.has_busy_gateway(0)

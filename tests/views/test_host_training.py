@@ -43,17 +43,24 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
     candidates = [
         [ReportSource(node_id, shard) for node_id in replicas] for shard, replicas in planner.replicas.items()
     ]
-    groups = group_sources(candidates, hosts, row_count, slot_count=3, controller_id="node-0")
+    groups = group_sources(candidates, hosts, row_count, 64, slot_count=3, controller_id="node-0")
     assert len(groups) in expected_counts
     assert sorted(source.rows for group in groups for source in group) == list(range(node_count))
     assert all(source.node_id in planner.replicas[source.rows] for group in groups for source in group)
     assert all(len({hosts[source.node_id] for source in group}) == 1 for group in groups)
 
 
+@pytest.mark.parametrize(("row_bytes", "expected_count"), [(12, 2), (64, 2), (204, 6), (2000, 10)])
+def test_wide_rows_are_divided_among_more_groups(row_bytes, expected_count):
+    hosts = {f"node-{index}": "host" for index in range(30)}
+    candidates = [[ReportSource(node_id, shard)] for shard, node_id in enumerate(hosts)]
+    assert len(group_sources(candidates, hosts, 5_000_000, row_bytes, 10, "node-0")) == expected_count
+
+
 def test_training_nodes_read_their_own_replicas():
     hosts = {f"node-{index}": "host" for index in range(30)}
     candidates = [[ReportSource(f"node-{(shard + offset) % 30}", shard) for offset in range(3)] for shard in range(30)]
-    groups = group_sources(candidates, hosts, 10**9, slot_count=10, controller_id="node-0")
+    groups = group_sources(candidates, hosts, 10**9, 64, slot_count=10, controller_id="node-0")
     assert [len({source.node_id for source in group}) for group in groups] == [1] * 10
     assert sorted(source.rows for group in groups for source in group) == list(range(30))
     assert len({group[0].node_id for group in groups} - {"node-0"}) == 10

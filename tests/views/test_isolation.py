@@ -6,6 +6,7 @@ import threading
 import pytest
 
 from draftmark.controller import (
+    cadence,
     delta_jobs,
     file_audit,
     job_retries,
@@ -110,6 +111,7 @@ def test_delta_is_built_elsewhere_when_its_merger_is_silent(tmp_path, monkeypatc
 
 def test_gateway_serves_other_tables_while_one_is_loading(tmp_path, monkeypatch, release):
     monkeypatch.setattr(publisher, "PREFETCH_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(publisher, "MAX_PREFETCH_TIMEOUT_S", 0.5)
     block_method(monkeypatch, TableModels, "get_model_set", lambda _, schema: schema.name == "slow", release)
 
     async def scenario(cluster):
@@ -120,6 +122,41 @@ def test_gateway_serves_other_tables_while_one_is_loading(tmp_path, monkeypatch,
             assert count_modelled_rows(view, fast) == 10 * batch_count and not view.has_models(slow)
         release.set()
         assert count_modelled_rows(await cluster.views.acquire_view(0, TIMEOUT_S, slow.table_id), slow) == 60
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_queries_use_the_previous_view_during_a_slow_load(tmp_path, monkeypatch, release):
+    monkeypatch.setattr(publisher, "PREFETCH_TIMEOUT_S", 0.0)
+    monkeypatch.setattr(publisher, "MAX_PREFETCH_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr(cadence, "_MAX_REPORT_INTERVAL_S", TIMEOUT_S)
+    monkeypatch.setattr(cadence, "_GATEWAY_TIMEOUT_S", TIMEOUT_S)
+    is_loading = threading.Event()
+
+    def is_second_load(models, _):
+        if is_second := sum(run.info.rows.row_count for run in models.runs) > 100:
+            is_loading.set()
+        return is_second
+
+    block_method(monkeypatch, TableModels, "get_model_set", is_second_load, release)
+
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        tick = await cluster.insert_rows(schema, 10)
+        assert await asyncio.to_thread(is_loading.wait, TIMEOUT_S)
+        for _ in range(3):  # Ticks are issued beside the publication.
+            issued_tick = await cluster.views.read_acknowledged_tick()
+
+            async def has_later_tick(issued_tick=issued_tick):
+                cluster.views.notify_write(issued_tick)
+                return await cluster.views.read_acknowledged_tick() > issued_tick
+
+            await wait_until(has_later_tick)
+            view = await cluster.views.acquire_view(0, 0, schema.table_id)
+            assert view.has_models(schema) and count_modelled_rows(view, schema) == 100
+        release.set()
+        assert count_modelled_rows(await cluster.acquire_view(tick), schema) == 110
 
     run_scenario(tmp_path, scenario)
 

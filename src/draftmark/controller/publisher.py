@@ -55,7 +55,7 @@ from draftmark.storage.model_transfer import FileDistributor, FileDownload
 logger = logging.getLogger(__name__)
 
 PREFETCH_TIMEOUT_S = 2.0
-MAX_PREFETCH_TIMEOUT_S = 6.0  # While a gateway is advancing. See journal/slow-builds.md.
+MAX_PREFETCH_TIMEOUT_S = 6.0  # While `GatewayTracker.is_advancing`.
 _RETRY_DELAY_S = 0.25
 _MAX_ISSUE_DURATION_S = 2.0
 # With the coordinator, before a view is copied. One that is copied but not published ends the witnesses' leases.
