@@ -19,7 +19,7 @@ from draftmark.model.estimation.conditions import Conditions, intersect_ranges
 from draftmark.model.estimation.stratum_choice import choose_strata
 from draftmark.model.estimation.table_view import SynopsisView
 from draftmark.model.estimation.time_windows import TimeRanges
-from draftmark.model.jit import compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.vectors import LANE_COUNT, gather_vector, load_vector, pack_mask
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
 from draftmark.sql.expressions import build_needs_exact_error
@@ -50,11 +50,12 @@ def check_group_count(group_count: int, limit: int = MAX_GROUP_COUNT) -> None:
         )
 
 
-@compile_kernel
-def _select_listed(
-    strata: np.ndarray, group_ids: np.ndarray, groups_by_id: np.ndarray
-) -> tuple[np.ndarray, np.ndarray]:
-    selected, groups, count = np.empty(len(strata), np.int32), np.empty(len(strata), np.int64), 0
+@compile_helper
+def fill_listed_strata(
+    strata: np.ndarray, group_ids: np.ndarray, groups_by_id: np.ndarray, selected: np.ndarray, groups: np.ndarray
+) -> int:
+    """Fill `selected` with the `strata` whose int32 `groups_by_id` is not negative. Return their number."""
+    count = 0
     for first in range(0, len(strata), LANE_COUNT):
         lanes = (1 << min(len(strata) - first, LANE_COUNT)) - 1
         if first + LANE_COUNT <= len(strata):  # Most strata are of unlisted groups.
@@ -64,6 +65,15 @@ def _select_listed(
             index, item = np.uint64(first + trailing_zeros(lanes)), np.uint64(count)  # type: ignore[call-arg]
             selected[item], groups[item] = strata[index], groups_by_id[np.uint64(group_ids[index])]
             count, lanes = count + (groups[item] >= 0), lanes & (lanes - 1)
+    return count
+
+
+@compile_kernel
+def _select_listed(
+    strata: np.ndarray, group_ids: np.ndarray, groups_by_id: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    selected, groups = np.empty(len(strata), np.int32), np.empty(len(strata), np.int64)
+    count = fill_listed_strata(strata, group_ids, groups_by_id, selected, groups)
     return selected[:count], groups[:count]
 
 

@@ -18,6 +18,7 @@ from draftmark.model.estimation.allocation import (
     guess_row_count,
 )
 from draftmark.model.estimation.cell_state import CELL, HIGH, LOW, SLICE, SUM, UNSUMMED, Slices
+from draftmark.model.estimation.grouping import fill_listed_strata
 from draftmark.model.estimation.integration import integrate_grids
 from draftmark.model.estimation.intervals import MEAN, VARIANCE
 from draftmark.model.estimation.outline_state import (
@@ -132,13 +133,10 @@ def _select_strata(sources: np.ndarray, positions: np.ndarray, strata: np.ndarra
     """Make `sources` refer to parts of `strata` and `groups`, with only the groups that have `positions`."""
     count = 0
     for source in sources:
-        selection, first = get_selection(source), count
-        for index, stratum in enumerate(selection.strata):
-            position = positions[np.uint64(selection.groups[index])]
-            strata[np.uint64(count)], groups[np.uint64(count)] = stratum, position
-            count += position >= 0
-        source.strata_address, source.groups_address = strata[first:].ctypes.data, groups[first:].ctypes.data
-        source.stratum_count = count - first
+        selection, own_strata, own_groups = get_selection(source), strata[count:], groups[count:]
+        source.stratum_count = fill_listed_strata(selection.strata, selection.groups, positions, own_strata, own_groups)
+        source.strata_address, source.groups_address = own_strata.ctypes.data, own_groups.ctypes.data
+        count += source.stratum_count
     return count
 
 
