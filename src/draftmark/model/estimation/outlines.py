@@ -1,6 +1,6 @@
 """Outlines all cells from the grids alone, so that a pass has only the cells that it can improve.
 
-Of a query by a key with many values, the budget reads few. journal/many-groups.md has the measurements.
+Of a query by a key with many values, the budget reads few. journal/outlines.md has the measurements.
 """
 
 from typing import NamedTuple
