@@ -130,11 +130,12 @@ def _guess_totals(stored: StoredSynopsis, name: str) -> tuple[float, float, floa
         total = float(totals[1 + stored.synopsis.measures.index(name)])
     else:
         total = float(np.sort(middles.repeat(np.ceil(counts * 1000 / counts.sum()).astype(int)))[500] * counts.sum())
-    magnitude = float(np.abs(middles) @ counts) if middles.min() < 0 < middles.max() and len(counts) > 1 else total
+    # The middle of a heavy tail's bin is far above its mean, so only the smaller of the two signs uses the middles.
+    magnitude = abs(total) + 2 * float(min(middles.clip(0) @ counts, -middles.clip(max=0) @ counts))
     if abs(total) > (limit := _OUTLIER_FACTOR * _get_max_scaled(summary)) * counts.sum():
         counts = counts * (np.abs(middles) <= limit)  # The larger values are sampled, and need no prediction.
         total, magnitude = float(middles @ counts), float(np.abs(middles) @ counts)
-    return total, abs(magnitude), float(counts.sum())
+    return total, magnitude, float(counts.sum())
 
 
 def guess_moments(view: SynopsisView, name: str) -> tuple[float, float]:

@@ -132,7 +132,8 @@ def prepare_pass(
     if expression and (indices := compiled.table.sources["synopsis_index"].tolist()):
         mean, magnitude = all_computed[max(indices, key=lambda index: view.synopses[index].row_count)].moments
     if (low := compiled.min_match) <= (high := compiled.max_match):  # The table's mean may be far from these.
-        mean, magnitude = min(max(mean, low), high), min(magnitude, max(-low, high))
+        cancelled, mean = magnitude - abs(mean), min(max(mean, low), high)
+        magnitude = min(magnitude, max(-low, high), abs(mean) + cancelled)
     feature_count = FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1
     settings = PassSettings(grouping.cell_count, feature_count, operand is not None, mean, magnitude)
     buffer_fillers = {index: each.fill_buffers for index, each in all_computed.items()}
