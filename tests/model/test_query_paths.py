@@ -3,15 +3,19 @@
 from functools import cache
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from draftmark.model.estimation.model_set import ModelSet
+from draftmark.sql.aggregation import Aggregation, And, Measure, RangeCondition
 from tests.model.local_table import LocalTable
 from tests.model.model_helpers import (
+    SCHEMA,
     compute_truth,
     convert_times,
     draw_zipf,
     encode_text,
+    generate_rows,
 )
 from tests.model.model_sets import STATE_NAMES, sample_model
 from tests.model.redraws import assert_each_cell_covers
@@ -86,3 +90,21 @@ def test_filters_on_a_text_with_very_many_values_are_covered():
     table = ModelledTable.build("deltas", {"sku": encode_text(draw_zipf(np.random.default_rng(1), 100_000, ROW_COUNT))})
     conditions = "sku LIKE '56%'", "sku IN ('31', '99999')", "sku >= '5'", "sku LIKE 'x%'"
     table.assert_each_cell_covers(*(f"SELECT COUNT(*) FROM events WHERE {condition}" for condition in conditions))
+
+
+@pytest.mark.parametrize("has_late_null", [False, True])
+def test_count_of_a_column_without_nulls_needs_no_pass_of_its_own(has_late_null):
+    rows, late_rows = generate_rows(1, 12_000), generate_rows(2, 1000, first_hour=48)
+    weights = pa.array(late_rows["weight"].to_numpy(), mask=np.arange(1000) < has_late_null)
+    late_rows = late_rows.set_column(rows.column_names.index("weight"), "weight", weights)
+    model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, part, 0.2) for part in (rows, late_rows)])
+
+    def estimate_counts(predicate, *measures):
+        groups = model_set.estimate_groups(Aggregation(predicate, (), (Measure("sum", "margin"), *measures)), 0.95)
+        return [(each.low[0].as_py(), each.high[0].as_py()) for each in groups.measures[1:]]
+
+    assert estimate_counts(And(), Measure("count", "weight")) == [(13_000 - has_late_null,) * 2]
+    estimate_counts(RangeCondition("pieces", ((5, None),)), Measure("count"))
+    read_row_count = model_set.diagnostics["read_rows"]
+    estimate_counts(RangeCondition("pieces", ((5, None),)), Measure("count", "weight"))
+    assert (model_set.diagnostics["read_rows"] > read_row_count) == has_late_null

@@ -10,7 +10,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.model.estimation import answers
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking
 from draftmark.model.estimation.attained_extremes import narrow_extremes
-from draftmark.model.estimation.axes import convert_from_ordinals, list_occupied_bins
+from draftmark.model.estimation.axes import convert_from_ordinals, count_nulls, list_occupied_bins
 from draftmark.model.estimation.cell_state import ROWS, SUM, VALUES
 from draftmark.model.estimation.conditions import compile_conditions, merge_ranges
 from draftmark.model.estimation.distributions import bound_distribution
@@ -44,12 +44,17 @@ _TARGETS = {"count": VALUES, "sum": SUM, "avg": MEAN, "stddev": MEAN}
 _PassKey = tuple[Predicate, Operand]  # A measure's filter and operand.
 
 
+def _has_no_null(view: SynopsisView, name: str) -> bool:
+    return not any(count_nulls(stored, name) for stored in view.synopses)
+
+
 def plan_measure(view: SynopsisView, measure: Measure) -> tuple[_PassKey, int | None]:
     """Return the pass that `measure` needs, and the target that it refines."""
     name = measure.column
     if measure.function == "count_distinct":
         raise build_needs_exact_error("the models count the distinct values only of a column whose values they list")
-    if not (name or measure.expression):
+    is_row_count = name and measure.function == "count" and view.get_shared(_has_no_null, name)
+    if is_row_count or not (name or measure.expression):
         return (measure.filter, None), ROWS
     if name and measure.function == "count" and not all(name in each.synopsis.measures for each in view.synopses):
         is_text = view.schema.get_column(name).storage_type is StorageType.TEXT
