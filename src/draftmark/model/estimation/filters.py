@@ -100,28 +100,39 @@ def convert_to_number(ordinal: int, is_double: bool) -> Any:
 
 @compile_kernel
 def classify_fine_bins(bins: StoredBins, ranges: np.ndarray, has_null: bool, is_double: bool) -> np.ndarray:
-    """Return [fine bin, (estimated, certain, possible)] passing rows. The estimate interpolates between extremes."""
-    counts, first = np.zeros((len(bins.row_counts), 3)), 0
-    counts[0] = bins.row_counts[0] * has_null
+    """Return [fine bin, (estimated, certain, possible, next change)]. The first three count passing rows.
+
+    The estimate interpolates between extremes. The next change is the next occupied bin of another class.
+    """
+    counts, first = np.zeros((len(bins.row_counts), 4)), 0
+    counts[0, 0] = counts[0, 1] = counts[0, 2] = bins.row_counts[0] * has_null
     for index in range(1, len(counts)):
         row_count, minimum, maximum = bins.row_counts[index], bins.minimums[index], bins.maximums[index]
         if row_count == 0:
             continue
         while first < len(ranges) and ranges[first, 1] < minimum:
             first += 1
-        length = convert_to_number(maximum, is_double) / 2 - convert_to_number(minimum, is_double) / 2
-        for low, high in ranges[first:]:
+        for item in range(first, len(ranges)):
+            low, high = ranges[item, 0], ranges[item, 1]
             if low > maximum:
                 break
+            if low <= minimum and maximum <= high:
+                counts[index, 0] = counts[index, 1] = counts[index, 2] = row_count
+                break
+            length = convert_to_number(maximum, is_double) / 2 - convert_to_number(minimum, is_double) / 2
             start, end = (
                 convert_to_number(max(low, minimum), is_double),
                 convert_to_number(min(high, maximum), is_double),
             )
             unit = 0.0 if is_double else 0.5
-            is_inside = low <= minimum and maximum <= high
-            share = 1.0 if is_inside else (end / 2 - start / 2 + unit) / max(length + unit, 1e-300)
-            counts[index, 0] = min(row_count, counts[index, 0] + share * row_count)
-            counts[index, 1], counts[index, 2] = row_count * is_inside, row_count
+            share = (end / 2 - start / 2 + unit) / max(length + unit, 1e-300)
+            counts[index, 0], counts[index, 2] = min(row_count, counts[index, 0] + share * row_count), row_count
+    next_change, next_occupied, next_kind = len(counts), len(counts), FIRST_CUT
+    for index in range(len(counts) - 1, -1, -1):
+        if bins.row_counts[index]:
+            kind = INSIDE if counts[index, 1] else FIRST_CUT if counts[index, 2] else OUTSIDE
+            next_change = next_change if kind == next_kind else next_occupied
+            counts[index, 3], next_occupied, next_kind = next_change, index, kind
     return counts
 
 
@@ -158,6 +169,11 @@ def fill_level_steps(bins: StoredBins, counts: np.ndarray, encoding: Encoding, l
             steps.rows[steps.count] = bins.first_rows[level] + (coarse_bin if steps.count else 0)
             steps.classes[steps.count] = kind
             steps.count += 1
+        if kind <= INSIDE:  # The bins before that of the next change continue this step.
+            stop = int(counts[first_occupied, 3])
+            while fine_bin < stop < len(level_bins) and level_bins[stop - 1] == level_bins[stop]:
+                stop -= 1
+            fine_bin = max(fine_bin, stop)
     steps.rows[steps.count] = bins.first_rows[level] + level_bins[-1] + 1
     for kind in range(4):
         steps.shares[kind] = class_counts[kind, 0] / class_counts[kind, 1] if class_counts[kind, 1] else kind == INSIDE
