@@ -41,6 +41,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [One store of synopses for each gateway host](synopsis-store.md)
 - [The speed of queries on synopses](synopsis-query-speed.md)
 - [The speed of estimation, second round](estimation-speed.md)
+- [One kernel for a pass](pass-kernel.md)
 - [The effort of a query under load](query-effort.md)
 - [A request's cost outside the models](request-cost.md)
 - [The request path outside planning](request-path.md)
