@@ -76,6 +76,10 @@ Tables and then runs get max-min fair shares of 70% of `model_budget_bytes`, and
 rows, so they are thinned first. A run's level is the lowest at which its sample fits. That depends on the draw, but not on the
 priority of a row that stays, so estimates remain unbiased; a test checks that with samples of four rows.
 
+On 1,000 hosts with 3.2 billion rows, a gateway host started every due merge at once, and had 18 to 23 GB of runs for a budget of 16. Large merges
+now wait while their outputs together would exceed 25% of the budget. A simulated cold start of that size stays within 1.25 times the budget, and exceeded
+that before. It was not run on machines again. Counting the replaced runs too was rejected: a paused process that maps them would stop all merging and thinning.
+
 Without pressure, older samples are not thinned to the table's present rate, which only saves memory. Nothing in the layout
 could be narrowed for free: 3.9 copies of 27 bytes are most of it, and each copy speeds up some class of queries.
 

@@ -160,3 +160,34 @@ def test_budget_holds_by_thinning_older_rows_first():
     outcome = simulate_stream(700, 60, history)
     assert outcome.sizes_bytes[-1] > 0.5 * BUDGET_BYTES and max(outcome.sizes_bytes) < BUDGET_BYTES
     assert outcome.last_runs[0].is_reduced and not outcome.last_runs[-1].is_reduced
+
+
+def test_merges_of_a_cold_start_stay_within_the_documented_bytes():
+    """Each build takes one step, and the runs that it replaces are deleted one step after that."""
+    history = [create_record(WINDOW, 100 * index, 100 * (index + 1), tick_bytes=370_000) for index in range(35)]
+    files, tick = list_files(history), 10**6 * TICK_US
+
+    def build_run(job):
+        return create_run(history[job.span.start : job.span.stop], job.max_bytes, job.revision)
+
+    runs, peak_bytes = [build_run(job) for job in files.plan_serving([], tick, 0)], 0
+    first_count = len(runs)
+    for _ in range(20):
+        cover, jobs = files.plan_compaction(runs, (), tick)
+        built = list(map(build_run, jobs))
+        peak_bytes = max(peak_bytes, sum(run.size_bytes for run in (*runs, *built)))
+        runs = [*(run for span in cover for run in span.runs), *built]
+    assert peak_bytes <= 1.25 * BUDGET_BYTES
+    assert files.is_compact(runs, tick) and len(runs) <= 6 < first_count
+
+
+def test_large_merge_waits_for_another_but_a_missing_run_does_not():
+    windows = [create_record(WINDOW, 100 * index, 100 * (index + 1), f"plan-{index // 2}") for index in range(5)]
+    files, runs = list_files(windows), [create_run([each]) for each in windows[:4]]
+
+    def list_spans(busy_ranges):
+        return [job.span[:2] for job in files.plan_compaction(runs, busy_ranges, 10**6 * TICK_US)[1]]
+
+    assert list_spans([(0, 200 * TICK_US)]) == [(4, 5)]
+    runs.append(create_run(windows[4:]))
+    assert list_spans([(0, 200 * TICK_US)]) == [] and list_spans([]) == [(0, 2)]

@@ -21,6 +21,7 @@ BOUNDARY_CORE_COUNT, BUSY_BOUNDARY_CORE_COUNT = 0.2, 1.2
 
 _RUN_BYTES_PER_FILE_BYTE, _MIN_RUN_BYTES = 12, 200_000
 _TARGET_SHARE, _RESIZE_SHARE = 0.7, 0.75  # Of a table's budget.
+_SMALL_RUN_SHARE = 0.05  # Of `max_run_bytes`. The build of a smaller run neither waits for others nor delays them.
 _BUILD_BYTES_PER_S, _FILE_COST_S = 10_000_000, 0.003
 _MIN_PARALLEL_COST_S, _PARALLEL_BUILD_COUNT = 3.0, 8
 _MIN_TICK_PARALLEL_COST_S = 0.5  # Of the new files of a table that is being served.
@@ -252,7 +253,28 @@ class TableFiles:
         merged = self._merge_spans(cover, tick, is_due)
         shares = list(map(Job, merged, self._divide_budget(merged)))
         jobs = [job for job in shares if not job.span.runs] + self._plan_resizing(shares)
-        return cover, [job for job in jobs if not is_busy(job.span)]
+        return cover, self._limit_jobs([job for job in jobs if not is_busy(job.span)], cover, busy_ranges)
+
+    def _limit_jobs(
+        self, jobs: list[Job], cover: Sequence[Span], busy_ranges: Collection[tuple[int, int]]
+    ) -> list[Job]:
+        """Postpone the jobs that only replace runs, if all large builds together would exceed `max_run_bytes`.
+
+        The host holds the new runs beside those of `cover`.
+        """
+        allowed, building_bytes, small_bytes = [], 0.0, _SMALL_RUN_SHARE * self.max_run_bytes
+        for start_tick, end_tick in set(busy_ranges) if jobs else ():
+            file_bytes = sum(each.size_bytes for each in self.records if start_tick <= each.rows.start.tick < end_tick)
+            building_bytes += size_bytes if (size_bytes := estimate_run_bytes(file_bytes)) > small_bytes else 0
+        for job in sorted(jobs, key=lambda job: self.predict_cost_s(job.span)):
+            size_bytes = min(estimate_run_bytes(self.count_file_bytes(job.span)), job.max_bytes)
+            is_missing = any(not span.runs and job.span.start <= span.start < job.span.stop for span in cover)
+            if size_bytes <= small_bytes:
+                allowed.append(job)
+            elif is_missing or building_bytes + size_bytes <= self.max_run_bytes:
+                allowed.append(job)
+                building_bytes += size_bytes
+        return allowed
 
     def is_compact(self, runs: Collection[RunInfo], tick: int) -> bool:
         """Return whether no job is due, and none will be while the files stay the same."""
