@@ -25,7 +25,6 @@ MATCH, MISMATCH = range(2)
 FIRST_FILTER_FEATURE = 2
 UNIT_ROUNDOFF = 2.0**-53
 SKIPPED = -1  # As the level of a cell whose sample is not read.
-OUTLINE_FIELD_COUNT = 0  # Of the outlines of a pass, which has none.
 
 # It has the size of two vectors, which `integration` adds to it.
 CELL = np.dtype(

@@ -16,7 +16,6 @@ from draftmark.model.estimation.cell_models import TableGuesses
 from draftmark.model.estimation.cell_state import (
     MATCH,
     NOISE,
-    OUTLINE_FIELD_COUNT,
     RESIDUALS,
     SLICE,
     SUM,
@@ -60,13 +59,13 @@ class PassSettings(NamedTuple):
 
 
 @compile_kernel
-def create_slices(sources: np.ndarray, range_count: int, is_outline: bool) -> Slices:
+def create_slices(sources: np.ndarray, range_count: int) -> Slices:
     tier_count = stratum_count = 0
     for source in sources:
         tier_count, stratum_count = tier_count + get_set(source).tiers[1], stratum_count + source.stratum_count
     return Slices(
         np.empty(tier_count * range_count * MAX_PIECE_COUNT, WINDOW),
-        np.empty(0 if is_outline else stratum_count * range_count * MAX_PIECE_COUNT, SLICE),
+        np.empty(stratum_count * range_count * MAX_PIECE_COUNT, SLICE),
         np.zeros(len(sources) + 1, np.int64),
     )
 
@@ -157,12 +156,12 @@ def run_rounds(
     """
     (cell_count, feature_count, has_value, mean, magnitude), range_count = settings, len(ranges.groups)
     cells, feature_totals = create_cells(cell_count), np.empty((cell_count, feature_count, UNSUMMED + 1))
-    no_outlines, false = np.empty((0, OUTLINE_FIELD_COUNT)), cell_count < 0  # A literal would be another signature.
+    no_outlines, false = np.empty((0, 0)), cell_count < 0  # A literal would be another signature.
 
     # The samples that have all rows resolve their slices.
     table = _select_sources(all_sources, not false)
     if len(table.sources):
-        unresolved, levels = create_slices(table.sources, range_count, false), np.zeros(cell_count, np.int64)
+        unresolved, levels = create_slices(table.sources, range_count), np.zeros(cell_count, np.int64)
         integrate_grids(table, ranges, unresolved, cells, feature_totals, no_outlines)
         keep_active_cells(np.arange(cell_count), cells, feature_totals, levels.copy(), table, unresolved)
         predictor = _create_predictor(feature_count, np.full(cell_count, NO_PILOT))
@@ -174,7 +173,7 @@ def run_rounds(
         _resolve_cells(cells, residuals)
 
     table = _select_sources(all_sources, false)
-    unresolved = create_slices(table.sources, range_count, false)
+    unresolved = create_slices(table.sources, range_count)
     add_cells(cells, unpredicted[0])
     integrate_grids(table, ranges, unresolved, cells, feature_totals, no_outlines)
     all_levels, pilot_levels = plan_first_round(cells, effort.sampled_row_budget, ranking.is_contender)
