@@ -13,6 +13,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [Exact totals and extremes on synopses](exact-totals.md)
 - [Distinct counts of identifiers on synopses](distinct-count-sketches.md)
 - [Many groups under a budget of sampled rows](many-groups-under-a-budget.md)
+- [Outlines before a pass](outlines.md)
 - [Generated columns](generated-columns.md)
 - [Learned controls](learned-controls.md)
 - [What `max_error_met` must cover](selection-errors.md)
