@@ -31,6 +31,7 @@ from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
 from draftmark.node.write_service import register_write_service
 from draftmark.process.config import NodeConfig
+from draftmark.process.heap import trim_heap_periodically
 from draftmark.storage.disk_space import is_disk_full
 from draftmark.storage.files import run_disk_io
 
@@ -125,5 +126,6 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
                 copy_service.wait_for_failure(),
                 context.topology.watch_refusal(),
                 run_election(),
+                trim_heap_periodically(),  # A report's grids follow its plan, and can be large even for few rows.
             ]
         )
