@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import math
 import signal
 import ssl
 from contextlib import AsyncExitStack, aclosing, closing
@@ -9,7 +10,7 @@ import pytest
 
 from draftmark.cluster.processes import allocate_ports
 from draftmark.concurrency.tasks import cancel_tasks
-from draftmark.coordinator.base import VersionedValue
+from draftmark.coordinator.base import Snapshot, VersionedValue
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.embedded_server import EmbeddedServer
@@ -120,6 +121,28 @@ def test_every_call_succeeds_while_each_member_in_turn_is_paused(etcd):
                     await wait_for_key(snapshots, f"pause/{name}")
                 finally:
                     etcd.send_signal(name, signal.SIGCONT)
+
+    asyncio.run(run_test())
+
+
+def test_watch_of_many_keys_leaves_a_paused_member(etcd, monkeypatch):
+    """With a probe interval that grows with the keys, this takes minutes."""
+    monkeypatch.setattr("draftmark.coordinator.etcd._KEYS_PER_RETRY_DELAY_S", math.inf)
+
+    async def run_test():
+        async with etcd.connect() as coordinator:
+            revision = await write_with_retries(coordinator, "other", b"")
+            keys = dict.fromkeys(map(str, range(100_000)), VersionedValue(b"", revision))
+            async with aclosing(coordinator.watch_prefix("many/", Snapshot().apply_changes(keys, revision))) as watch:
+                for name in etcd.names:
+                    await write_with_retries(coordinator, f"many/before-{name}", b"")
+                    await wait_for_key(watch, f"many/before-{name}")
+                    etcd.send_signal(name, signal.SIGSTOP)
+                    try:
+                        await write_with_retries(coordinator, f"many/{name}", b"")
+                        assert len(await wait_for_key(watch, f"many/{name}")) > len(keys)
+                    finally:
+                        etcd.send_signal(name, signal.SIGCONT)
 
     asyncio.run(run_test())
 

@@ -8,7 +8,7 @@ import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.process.tls import create_server_context
-from draftmark.protocols.http.listener import Listener
+from draftmark.protocols.http.listener import HttpListener
 
 CONNECTION_COUNT = 40
 
@@ -30,7 +30,7 @@ def test_waiting_connections_are_accepted_within_a_few_loop_iterations():
         return protocols[-1]
 
     async def run():
-        listener = Listener(create_protocol, None)
+        listener = HttpListener(create_protocol, None)
         port = await listener.start("127.0.0.1", 0)
         with ExitStack() as stack:
             for _ in range(CONNECTION_COUNT):
@@ -62,7 +62,7 @@ def test_every_connection_of_a_batch_uses_tls(tmp_path):
             writer.close()
 
     async def run():
-        listener = Listener(EchoProtocol, create_server_context(tls))
+        listener = HttpListener(EchoProtocol, create_server_context(tls))
         port = await listener.start("127.0.0.1", 0)
         contexts = [ssl.create_default_context(cafile=tls.ca_file), None] * 4
         connections = [socket.create_connection(("127.0.0.1", port)) for _ in contexts]
@@ -86,7 +86,7 @@ def test_closed_tls_connection_delivers_its_buffer_after_the_default_shutdown_ti
             is_closed.set()
 
     async def run():
-        listener = Listener(SendingProtocol, create_server_context(tls))
+        listener = HttpListener(SendingProtocol, create_server_context(tls))
         port = await listener.start("127.0.0.1", 0)
         context = ssl.create_default_context(cafile=tls.ca_file)
         reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=context)

@@ -1,6 +1,8 @@
 import asyncio
 import random
+import socket
 from contextlib import asynccontextmanager, suppress
+from unittest import mock
 
 import pytest
 import uvloop
@@ -9,6 +11,7 @@ from draftmark.cluster.certificates import issue_certificate
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.process.tls import create_client_context
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
+from draftmark.rpc import server as rpc_server
 from draftmark.rpc.client import MAX_CONNECTING_COUNT, MAX_ONE_WAY_QUEUED_BYTES
 from draftmark.rpc.frames import FrameKind, Message
 from tests.waiting import wait_until
@@ -110,6 +113,22 @@ def test_a_tls_handshake_that_outlasts_the_server_gets_no_service(tmp_path):
         writer.close()
 
     uvloop.run(run_test())
+
+
+def test_connections_that_closed_in_the_listen_queue_get_no_tls_handshake(tmp_path, monkeypatch):
+    tls = issue_certificate(tmp_path, tmp_path, ["127.0.0.1"])
+    create_connection = mock.Mock(wraps=rpc_server._ServerConnection)
+    monkeypatch.setattr(rpc_server, "_ServerConnection", create_connection)
+
+    async def run_test():
+        async with open_peers(tls, tls) as (_, client, address):
+            for _ in range(100):  # The server's event loop does not run meanwhile.
+                with socket.create_connection(("127.0.0.1", int(address.split(":")[1]))) as connection:
+                    connection.sendall(b"\x16\x03\x01")  # The start of a ClientHello.
+            assert await client.call(address, ECHO, b"body", 60) == b"body"
+
+    uvloop.run(run_test())
+    assert create_connection.call_count == 1
 
 
 def test_small_call_completes_during_a_large_transfer():

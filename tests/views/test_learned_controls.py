@@ -1,6 +1,6 @@
 """A table learns in the background, while its models keep answering and rows are inserted and deleted."""
 
-from draftmark.controller import learning
+from draftmark.controller import delta_jobs, learning
 from draftmark.controller.model_messages import REPORT_DEMAND, ControlDemand
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.gateway.query_shapes import substitute_measures
@@ -35,6 +35,25 @@ def estimate_count(view, schema):
     aggregation = substitute_measures(schema, original, model_set, view.list_learned_measures(schema, ""))
     (interval,) = model_set.estimate_groups(aggregation, 0.95).measures
     return aggregation != original, interval.low[0].as_py(), interval.high[0].as_py()
+
+
+def test_the_deltas_of_a_successor_have_another_merger(tmp_path, monkeypatch):
+    monkeypatch.setattr(learning, "MIN_DELAY_US", 0)
+    first_merger_ids, build_remote_model = {}, delta_jobs.build_remote_model
+
+    def record_merger(context, node_id, request):
+        first_merger_ids.setdefault(bool(request.learned_controls), node_id)
+        return build_remote_model(context, node_id, request)
+
+    async def scenario(cluster):
+        schema = await create_settled_table(cluster)
+        with suspend_rebuilds(monkeypatch):
+            await report_demands(cluster, schema)
+            monkeypatch.setattr(delta_jobs, "build_remote_model", record_merger)
+            await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        assert first_merger_ids[False] != first_merger_ids[True]
+
+    run_scenario(tmp_path, scenario)
 
 
 def test_learning_survives_a_failover_under_inserts_and_stays_out_of_backups(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from contextvars import ContextVar
+from unittest import mock
 
 import pytest
 
@@ -187,6 +188,14 @@ def test_heap_is_trimmed_only_after_a_large_task(monkeypatch):
     for size_bytes in (100 << 20, 1 << 30):
         asyncio.run(run_task(size_bytes))
     assert trimmed_sizes_bytes == [1 << 30]
+
+
+def test_node_trims_its_heap_without_a_large_task(tmp_path, monkeypatch):
+    trim_heap = mock.Mock()
+    monkeypatch.setattr("draftmark.process.heap.trim_heap", trim_heap)
+    monkeypatch.setattr("draftmark.process.heap._TRIM_INTERVAL_S", 0.1)
+    run_scenario(tmp_path, lambda _: wait_until(lambda: asyncio.sleep(0, trim_heap.called)))
+    assert trim_heap.called
 
 
 def test_rebuild_reserves_memory_for_the_keys_that_its_rows_may_have(tmp_path, monkeypatch):

@@ -45,7 +45,11 @@ class DeltaJob:
 
 
 class DeltaScheduler:
-    def __init__(self, context: ProcessContext, suspects: SuspectNodes, expedite_tick: Callable[[], None]) -> None:
+    def __init__(
+        self, context: ProcessContext, suspects: SuspectNodes, expedite_tick: Callable[[], None], version_index: int
+    ) -> None:
+        """Each `version_index` of a table gets another merger, since two deltas in one process contend for its GIL."""
+        self._version_index = version_index
         self._context = context
         self._suspects = suspects
         self._expedite_tick = expedite_tick
@@ -117,7 +121,7 @@ class DeltaScheduler:
 
     async def _run_job(self, job: DeltaJob, node_ids: list[str], deadline_s: float) -> ModelRecord | None:
         request = job.request
-        first_index = zlib.crc32(request.schema.table_id.encode()) % len(node_ids)
+        first_index = (zlib.crc32(request.schema.table_id.encode()) + self._version_index) % len(node_ids)
         node_ids = [*node_ids[first_index:], *node_ids[:first_index], self._context.node_config.node_id]
         async with self._slots[request.is_large]:
             while True:

@@ -133,11 +133,11 @@ class TableUpdater:
         self._expedite_tick = expedite_tick
         self._served, self._successors = (
             _Pipeline(
-                DeltaScheduler(context, suspects, expedite_tick),
+                DeltaScheduler(context, suspects, expedite_tick, version_index),
                 Trainer(context, suspects, is_prefetched, expedite_tick, clock),
                 clock,
             )
-            for _ in range(2)
+            for version_index in range(2)
         )
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
         self._folds = FoldPlanner(context, shard_client, expedite_tick)

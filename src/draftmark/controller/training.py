@@ -50,7 +50,8 @@ from draftmark.storage.model_transfer import SuspectNodes
 logger = logging.getLogger(__name__)
 
 _MAX_JOB_COUNTS = dict.fromkeys(JobKind, 4) | {JobKind.ADD: 8, JobKind.OPTIMIZE: 2}
-_HOSTS_PER_WINDOW_JOB = 6
+# On many hosts, most of a job's time is its merger's, which decodes one report after another.
+_HOSTS_PER_JOB = {JobKind.WINDOW: 6} | dict.fromkeys((JobKind.SUBTRACT, JobKind.REBUILD, JobKind.OPTIMIZE), 64)
 _PLAN_KINDS = (JobKind.PLAN, JobKind.SETTLED_PLAN)
 _JOINING_KINDS = (JobKind.ADD, JobKind.WINDOW)
 _MAX_POSTPONED_DELTA_COUNT = 64
@@ -339,7 +340,7 @@ class Trainer:
     def _count_slots(self, pool: JobKind | None, is_first_job: bool) -> int:
         if pool is None:
             return _MAX_SMALL_JOB_COUNT
-        scaled_count = self._host_count // _HOSTS_PER_WINDOW_JOB if pool is JobKind.WINDOW else 0
+        scaled_count = self._host_count // _HOSTS_PER_JOB[pool] if pool in _HOSTS_PER_JOB else 0
         # A table's first job of a kind has extra slots, so that no other table's long jobs can keep it waiting.
         return max(_MAX_JOB_COUNTS[pool], scaled_count) * (1 + is_first_job)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import re
 import time
@@ -43,8 +44,8 @@ _MAJORITY_TIMEOUT_S = 2.0
 _MAJORITY_HEDGE_AFTER_S = 0.01
 _LEADER_CONTACT_MAX_AGE_S = 0.1
 _WATCH_PROBE_INTERVAL_S = 2.0
-_KEYS_PER_RETRY_DELAY_S = 1500
-_KEYS_PER_PROBE_INTERVAL_S = 400  # Watchers grow with the keys of the topology; this caps their total probe rate.
+_MAX_FIRST_RETRY_DELAY_S, _KEYS_PER_RETRY_DELAY_S = 0.25, 1500
+_REPEATED_FAILURE_S = 10.0
 _WATCH_PROBE_TIMEOUT_S = 1.0
 _MIN_VERIFICATION_INTERVAL_S = 30.0  # A read then repairs the events that a watch has lost.
 _KEYS_PER_VERIFICATION_INTERVAL_S = 25  # Each such read scans every key; this keeps their total cost linear.
@@ -231,6 +232,7 @@ class EtcdCoordinator:
     async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncGenerator[Snapshot, None]:
         snapshot = Snapshot() if previous is None else previous
         last_read, read_at_s = Snapshot(), _schedule_verification(snapshot) if snapshot.revision else 0.0
+        failed_at_s = -math.inf
         while True:
             try:
                 if time.monotonic() >= read_at_s:
@@ -254,8 +256,11 @@ class EtcdCoordinator:
                     logger.info("watch of %s on %s failed: %r", prefix, member.url, error)
             except DraftmarkError as error:
                 logger.info("watch of %s failed: %s", prefix, error)
-            # Watchers grow with the key count. Reconnecting all at once would keep a slow member overloaded.
-            await asyncio.sleep(random.uniform(0.05, max(0.25, len(snapshot) / _KEYS_PER_RETRY_DELAY_S)))
+            # A failover waits for this watch, so its first retry is quick. If failures repeat, every host may be
+            # watching instead of the roots, and reconnecting all at once would keep a slow member overloaded.
+            is_repeated, failed_at_s = time.monotonic() < failed_at_s + _REPEATED_FAILURE_S, time.monotonic()
+            max_delay_s = max(_MAX_FIRST_RETRY_DELAY_S, is_repeated * len(snapshot) / _KEYS_PER_RETRY_DELAY_S)
+            await asyncio.sleep(random.uniform(0.05, max_delay_s))
 
     async def close(self) -> None:
         await self._pool.close()
@@ -342,7 +347,7 @@ class EtcdCoordinator:
         async with self._pool.open_stream(member, "/v3/watch", request) as stream:
             await self._verify_connections(member)
             buffer = b""
-            while chunk := await self._read_stream(member, stream, len(snapshot), deadline_s):
+            while chunk := await self._read_stream(member, stream, deadline_s):
                 *lines, buffer = (buffer + chunk).split(b"\n")
                 changes: dict[str, VersionedValue | None] = {}
                 revision = 0
@@ -360,19 +365,16 @@ class EtcdCoordinator:
                     snapshot = snapshot.apply_changes(changes, revision)
                     yield snapshot
 
-    async def _read_stream(
-        self, member: Member, stream: aiohttp.StreamReader, key_count: int, deadline_s: float
-    ) -> bytes:
+    async def _read_stream(self, member: Member, stream: aiohttp.StreamReader, deadline_s: float) -> bytes:
         """Wait for data. The stream of a paused member is only silent, so probe the member meanwhile."""
         probe = msgspec.json.encode({"key": NAMESPACE, "serializable": True})
-        interval_s = max(_WATCH_PROBE_INTERVAL_S, key_count / _KEYS_PER_PROBE_INTERVAL_S)
         while time.monotonic() < deadline_s:
             try:
                 # With jitter, since an event restarts the wait of every watcher at once.
-                async with asyncio.timeout(interval_s * random.uniform(0.5, 1)):
+                async with asyncio.timeout(_WATCH_PROBE_INTERVAL_S * random.uniform(0.5, 1)):
                     return await stream.readany()
             except TimeoutError:
-                async with asyncio.timeout(max(_WATCH_PROBE_TIMEOUT_S, interval_s / 4)):
+                async with asyncio.timeout(_WATCH_PROBE_TIMEOUT_S):
                     await self._pool.send_request(member, _RANGE_PATH, probe, needs_leader=False)
         return b""
 

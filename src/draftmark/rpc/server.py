@@ -12,6 +12,7 @@ from draftmark.process.config import TlsConfig
 from draftmark.process.tls import create_server_context
 from draftmark.rpc.connection import MAX_QUEUED_BYTES, NONCE_BYTES, CallerKind, Connection, ErrorBody, encode_body
 from draftmark.rpc.frames import HEADER, FrameKind, Message, ProtocolError
+from draftmark.rpc.listener import Listener
 from draftmark.rpc.method import PURPOSES, Method, RequestT, ResponseT
 
 logger = logging.getLogger(__name__)
@@ -78,12 +79,13 @@ class RpcServer:
     def __init__(self, secret: str, tls: TlsConfig | None = None) -> None:
         # The requests that other processes sent to this one, and its responses. So each message counts once.
         self.exchanged_bytes: dict[str, int] = dict.fromkeys(PURPOSES, 0)
-        self._secret = secret
-        self._ssl_context = create_server_context(tls, require_client_certificate=True)
         self._handlers: dict[int, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._listener: asyncio.Server | None = None
+        self._listener = Listener(
+            lambda: _ServerConnection(secret, self._connections, self._start_request, lambda: self._is_listening),
+            create_server_context(tls, require_client_certificate=True),
+        )
         self._is_listening = False
 
     def register(
@@ -100,32 +102,27 @@ class RpcServer:
 
     async def start(self, host: str, port: int) -> int:
         """Listen, and return the port."""
-        return await self._create_listener(host=host, port=port)
+        port = await self._listener.start(host, port)
+        self._start_serving()
+        return port
 
     async def accept_connections(self, listener: socket.socket) -> None:
         """Like `start`, on a socket that is already bound."""
-        await self._create_listener(sock=listener)
+        self._listener.add_socket(listener)
+        self._start_serving()
 
     async def close(self) -> None:
         self._is_listening = False
-        if self._listener is not None:
-            self._listener.close()
         for connection in list(self._connections):
             connection.close("the server was closed")
         for task in self._tasks:
             task.cancel()
+        await self._listener.close()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _create_listener(self, **options: Any) -> int:
+    def _start_serving(self) -> None:
         self._is_listening = True
-        self._listener = await asyncio.get_running_loop().create_server(
-            lambda: _ServerConnection(self._secret, self._connections, self._start_request, lambda: self._is_listening),
-            ssl=self._ssl_context,
-            backlog=4096,
-            **options,
-        )
         self._tasks.add(asyncio.create_task(self._close_silent_connections()))
-        return self._listener.sockets[0].getsockname()[1]
 
     def _start_request(self, connection: _ServerConnection, request: Message) -> None:
         if len(self._tasks) > MAX_ACTIVE_REQUEST_COUNT:

@@ -22,7 +22,7 @@ from draftmark.protocols.http.connection import ConnectionLimits, HttpConnection
 from draftmark.protocols.http.console import create_console_handlers
 from draftmark.protocols.http.handlers import Handlers
 from draftmark.protocols.http.json_rows import compile_json_kernel
-from draftmark.protocols.http.listener import Listener
+from draftmark.protocols.http.listener import HttpListener
 from draftmark.protocols.http.messages import JSON_HEADERS, Request, Response
 
 MAX_CONNECTION_COUNT = 8192
@@ -85,7 +85,7 @@ class HttpServer:
     async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Listen on `host` and `port` (0 for any free port), and return the bound port."""
         await asyncio.to_thread(compile_json_kernel)
-        self._listener = Listener(self._create_protocol, ssl_context)
+        self._listener = HttpListener(self._create_protocol, ssl_context)
         return await self._listener.start(host, port)
 
     async def close(self) -> None:
