@@ -48,6 +48,8 @@ With outlines, the mean went from 4.83 to 3.96 ms (0.822, 0.815, 0.815, 0.811), 
   Python raises it. A `ctypes` callback was rejected, since its result is undefined if a signal raises an exception in it.
 - **Warm-up.** A process that loads `run_rounds` from the cache does not load its callees. A callee that Python also calls, such as `add_cells`,
   needs a query in the warm-up that does so. `test_kernel_warmup.py` found that.
+- **One signature.** Another argument type would now compile the whole pass during a request. The scan planner's budget was an int, so
+  `ModelSet` converts each `Effort` to floats.
 
 ## What did not help
 

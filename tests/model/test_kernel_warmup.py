@@ -11,6 +11,7 @@ from tests.model.model_helpers import SCHEMA, generate_rows
 from tests.model.model_sets import STATE_NAMES, build_model_set, sample_model
 from draftmark.cluster.kernels import compile_all_kernels
 from draftmark.model.container import pack_arrays, unpack_arrays
+from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.catalog.schema import TableSchema
@@ -38,6 +39,7 @@ for names, group_count, has_time, row_count in itertools.product(column_sets, ra
     for predicate, key_names in itertools.product(predicates, key_lists):
         keys = tuple(map(ColumnKey, key_names))
         model_set.estimate_groups(Aggregation(predicate, keys, measures), 0.95)
+        model_set.estimate_groups(Aggregation(predicate, keys, measures[:1]), 0.95, effort=Effort(1, 50_000, 100, 0))
         model_set.estimate_groups(Aggregation(predicate, keys, measures[:2], TopGroups(0, 2) if keys else None), 0.95)
     if time_column and "weight" in names:
         conditions = predicates[1], RangeCondition("pieces", ((2, None),))

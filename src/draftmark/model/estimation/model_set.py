@@ -69,6 +69,7 @@ class ModelSet:
         if self._is_complete and self._view.row_count <= _MAX_SCANNED_ROW_COUNT:
             return self._scan_samples(aggregation)
         view, top = self._view, aggregation.top_groups
+        effort = Effort(*map(float, effort))  # An int would compile the kernel of a pass again.
         view.check_columns(aggregation)
         quantile = widening * compute_quantile(1 - (1 - confidence) * aggregation.miss_rate_share)
         if [measure.function for measure in aggregation.measures] == ["count_distinct"]:
