@@ -182,6 +182,48 @@ def test_every_job_builds_the_file_of_its_rows(open_runner, monkeypatch):
     asyncio.run(scenario())
 
 
+def test_oversized_delta_has_less_detail(open_runner, monkeypatch):
+    async def scenario():
+        async with open_runner() as runner:
+            plan, rows, pair_flags = (await runner.run_job(BuildPlan())).file, runner.select_rows(0, 1), []
+            for excess_count in (1, 0):
+                value_count = rows.num_rows * rows.num_columns - excess_count
+                monkeypatch.setattr(model_builder, "_MAX_DETAILED_VALUE_COUNT", value_count)
+                await runner.check_file(model := await runner.build_file(BuildDelta(plan), 0, 1), rows)
+                stratum_sets = (await runner.read_synopsis(model)).stratum_sets
+                pair_flags.append(any(len(each.columns) == 2 for each in stratum_sets))
+            assert pair_flags == [False, True]
+
+    asyncio.run(scenario())
+
+
+def test_large_delta_decodes_reports_while_one_is_late(open_runner, monkeypatch):
+    async def scenario():
+        is_decoded, loop, shard_ids = asyncio.Event(), asyncio.get_running_loop(), []
+        fetch_shard, decode_synopsis = delta_fetcher.DeltaFetcher._fetch_shard, files.EncodedFile.decode_synopsis
+
+        async def delay_first_shard(fetcher, task, *arguments):
+            shard_ids.append(task.shard_rows[0].shard_id)
+            if len(shard_ids) == 1:
+                await asyncio.wait_for(is_decoded.wait(), TIMEOUT_S)
+            return await fetch_shard(fetcher, task, *arguments)
+
+        def record_decoding(file):
+            loop.call_soon_threadsafe(is_decoded.set)
+            return decode_synopsis(file)
+
+        async with open_runner() as runner:
+            plan = (await runner.run_job(BuildPlan())).file
+            monkeypatch.setattr(model_messages, "MIN_LARGE_VALUE_COUNT", 1)
+            monkeypatch.setattr(delta_fetcher, "needs_grouped_deltas", lambda *_: False)
+            monkeypatch.setattr(delta_fetcher.DeltaFetcher, "_fetch_shard", delay_first_shard)
+            monkeypatch.setattr(files.EncodedFile, "decode_synopsis", record_decoding)
+            await runner.check_file(await runner.build_file(BuildDelta(plan), 0, 1), runner.select_rows(0, 1))
+            assert len(shard_ids) > 1
+
+    asyncio.run(scenario())
+
+
 def test_large_deltas_have_less_detail_for_a_while_after_a_slow_one(open_runner, monkeypatch):
     async def scenario():
         async with open_runner() as runner:

@@ -130,8 +130,8 @@ def test_unreachable_shard_is_labelled_and_its_rows_appear_when_it_returns(tmp_p
 def test_delta_that_omits_rows_is_never_served_and_affects_only_its_table(tmp_path, monkeypatch):
     fetch_deltas, faulty_names = DeltaFetcher.fetch_deltas, {"faulty"}
 
-    async def omit_report(fetcher, request, task):
-        return (await fetch_deltas(fetcher, request, task))[request.schema.name in faulty_names :]
+    async def omit_report(fetcher, request, *arguments):
+        return (await fetch_deltas(fetcher, request, *arguments))[request.schema.name in faulty_names :]
 
     monkeypatch.setattr(DeltaFetcher, "fetch_deltas", omit_report)
 

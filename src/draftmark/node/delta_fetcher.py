@@ -4,8 +4,9 @@ import asyncio
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
+from typing import Any, TypeVar
 
 from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.deltas import LAG_TIMEOUT_S
@@ -20,6 +21,8 @@ from draftmark.replication.client import ShardClient
 from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
+
+ReportT = TypeVar("ReportT")
 
 _HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
 _GROUP_HEDGE_AFTER_S = 5.0  # On many hosts, a new merger first opens hundreds of connections.
@@ -44,8 +47,13 @@ class DeltaFetcher:
         self._members: dict[int, list[str]] = {}
         self._groups: dict[int, str] = {}  # By shard id: its group's node.
 
-    async def fetch_deltas(self, request: BuildModelRequest, task: FitTask) -> list[bytes]:
-        """Return the reports that have rows. Of two attempts, the first to succeed counts, whatever it contains."""
+    async def fetch_deltas(
+        self, request: BuildModelRequest, task: FitTask, open_report: Callable[[bytes], Coroutine[Any, Any, ReportT]]
+    ) -> list[ReportT]:
+        """Return the result of `open_report` for each report that has rows. It runs while others are still fetched.
+
+        Of two attempts, the first to succeed counts, whatever it contains.
+        """
         topology = self._context.topology
         work_s, is_large = request.row_count / _MIN_ROWS_PER_S, request.is_large
         deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
@@ -67,14 +75,17 @@ class DeltaFetcher:
             )
             return await run_hedged([call_node, partial(fetch_shards, shard_rows)], hedge_after_s)
 
+        async def open_reports(fetch: Callable[[], Awaitable[list[bytes]]]) -> list[ReportT]:
+            return await gather_or_cancel([open_report(content) for content in await fetch() if content])
+
         if not needs_grouped_deltas(request.row_count, len(topology.nodes)):
-            results = [await fetch_shards(request.list_shard_rows())]
+            fetches = [partial(fetch_shards, [rows]) for rows in request.list_shard_rows()]
         else:
             groups, grouped_rows, primary_ids = self._update_groups(), defaultdict(list), list_primary_nodes(topology)
             for rows in request.list_shard_rows():
                 grouped_rows[groups.get(rows.shard_id, "")].append(rows)
-            results = await gather_or_cancel(fetch_group(node_id, rows) for node_id, rows in grouped_rows.items())
-        return [delta for parts in results for delta in parts if delta]
+            fetches = [partial(fetch_group, node_id, rows) for node_id, rows in grouped_rows.items()]
+        return [report for reports in await gather_or_cancel(map(open_reports, fetches)) for report in reports]
 
     def _has_many_hosts(self) -> bool:
         return self._context.topology.count_hosts() > SETTINGS.max_full_host_count

@@ -6,7 +6,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from typing import Any, TypeVar
 
@@ -60,6 +60,7 @@ _MAX_PARALLEL_FILE_COUNT = 4
 _MAX_PENDING_REPORT_BYTES = 32 << 20
 _THREAD_COUNT = 4
 _SLOW_DELTA_S, _REDUCED_DELTAS_S = 3.0, 20.0  # Ticks are 2 s apart. See journal/synopsis-jobs.md.
+_MAX_DETAILED_VALUE_COUNT = 80_000_000  # Two ticks of 128 MB/s. Their full delta would take over `_SLOW_DELTA_S`.
 _NO_FILE = FileReference("", 0, ())
 
 
@@ -159,25 +160,30 @@ class ModelBuilder:
     async def _build_delta(
         self, request: BuildModelRequest, job: BuildDelta, shared: SharedPlan, limits: FileLimits
     ) -> Built:
-        """A slow delta gives the next one more rows. So after one, large deltas have only the detail of many hosts."""
+        """A slow delta gives the next one more rows. So after one, large deltas have only the detail of many hosts.
+
+        So does one that would be slow, such as the first after a failover.
+        """
         started_at_s, report_format = time.monotonic(), self._create_format(True, limits.level)
-        if request.is_large and started_at_s < self._reduces_deltas_until_s:
+        is_oversized = request.row_count * len(request.schema.columns) > _MAX_DETAILED_VALUE_COUNT
+        if is_oversized or (request.is_large and started_at_s < self._reduces_deltas_until_s):
             report_format = msgspec.structs.replace(report_format, host_count=SETTINGS.max_full_host_count + 1)
         timer = StageTimer(logger, "delta")
-        contents = await self._delta_fetcher.fetch_deltas(request, FitTask(job.plan, report_format))
+        decodes_early = request.is_large and not self._has_many_hosts()  # Decoding is most of the merger's time.
+
+        async def open_report(content: bytes) -> tuple[bytes, Synopsis | None]:
+            decode_report = EncodedFile(content, shared).decode_synopsis
+            return content, await self._compute(request, decode_report) if decodes_early else None
+
+        reports = await self._delta_fetcher.fetch_deltas(request, FitTask(job.plan, report_format), open_report)
         timer.end_stage("reports")
-        reports = [EncodedFile(content, shared) for content in contents]
-        synopses: Iterable[Synopsis] = map(EncodedFile.decode_synopsis, reports)
-        if request.is_large and not self._has_many_hosts():  # Decoding is most of the merger's time.
-            decodings = (self._compute(request, each.decode_synopsis) for each in reports)
-            synopses = await gather_bounded(decodings, _MAX_PARALLEL_FILE_COUNT)
-            timer.end_stage("decode")
 
         def build_file() -> Built:
-            if len(contents) == 1:  # It is lossless, and has the format of a file.
-                return contents[0], _describe_file(request, shared, _verify_row_count(request, *synopses))
+            synopses = (synopsis or EncodedFile(content, shared).decode_synopsis() for content, synopsis in reports)
+            if len(reports) == 1:  # It is lossless, and has the format of a file.
+                return reports[0][0], _describe_file(request, shared, _verify_row_count(request, *synopses))
             set_plans = report_format.derive_plan(shared, SETTINGS).stratum_sets
-            return _finish_file(request, shared, limits, 0, merge_synopses(synopses, set_plans) if contents else None)
+            return _finish_file(request, shared, limits, 0, merge_synopses(synopses, set_plans) if reports else None)
 
         built = await self._compute(request, build_file)
         timer.log_stages("file", rows=request.row_count, bytes=len(built[0]))
