@@ -17,6 +17,7 @@ from draftmark.controller import (
 from draftmark.controller.model_messages import BuildWindow
 from draftmark.controller.view import ModelKind
 from draftmark.errors import DraftmarkError
+from draftmark.gateway import silence_monitor, view_cache
 from draftmark.gateway.served_view import TableModels
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.storage.model_files import ModelFileStore
@@ -24,6 +25,7 @@ from tests.views.harness import (
     TIMEOUT_S,
     count_modelled_rows,
     run_scenario,
+    wait_for_row_count,
     wait_until,
 )
 
@@ -105,6 +107,38 @@ def test_delta_is_built_elsewhere_when_its_merger_is_silent(tmp_path, monkeypatc
         schema = await cluster.create_table()
         view = await cluster.acquire_view(await cluster.insert_rows(schema, 100))
         assert (view.status, count_modelled_rows(view, schema)) == ("complete", 100)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_silent_merger_is_reported_once_rows_are_late_although_no_query_waits(tmp_path, monkeypatch):
+    monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr(view_cache, "_MAX_VIEW_INTERVAL_S", 10 * TIMEOUT_S)
+    merger_ids, reported_ids, ping_node = [], set(), silence_monitor.ping_node
+
+    async def silence_first_merger(node_id, _):
+        merger_ids.append(node_id)
+        if node_id == merger_ids[0]:
+            await asyncio.Future()
+
+    async def ping_other_node(client, node, timeout_s):
+        return node.node_id not in merger_ids[:1] and await ping_node(client, node, timeout_s)
+
+    intercept_builds(monkeypatch, silence_first_merger)
+    monkeypatch.setattr(silence_monitor, "ping_node", ping_other_node)
+
+    async def scenario(cluster):
+        async def has_merger():
+            return merger_ids
+
+        schema = await cluster.create_table()
+        cluster.context.silent_nodes.add_listener(reported_ids.add)
+        cluster.views.notify_write(await cluster.insert_rows(schema, 100))
+        await wait_until(has_merger)
+        assert cluster.views._get_outdated_tick() is None
+        monkeypatch.setattr(view_cache, "_MAX_VIEW_INTERVAL_S", 0)
+        await wait_for_row_count(cluster.views, schema, 100)
+        assert merger_ids[0] in reported_ids and cluster.views._get_outdated_tick() is None
 
     run_scenario(tmp_path, scenario)
 

@@ -1,4 +1,4 @@
-"""Finds the node that delays a tick for which a query waits, and tells the others; see journal/early-failover.md."""
+"""Finds the node that delays an awaited tick, and tells the others; see journal/early-failover.md."""
 
 import asyncio
 import math
@@ -34,7 +34,7 @@ class SilenceMonitor:
     """Pings a fixed sample of the nodes, the controller and the nodes that it awaits, so the cost has a bound."""
 
     def __init__(self, context: ProcessContext, get_outdated_tick: Callable[[], int | None]) -> None:
-        """`get_outdated_tick` returns the served tick if a query waits for a later one, and otherwise None."""
+        """`get_outdated_tick` returns the served tick if a query or late rows await a later one, or None."""
         self._context = context
         self._get_outdated_tick = get_outdated_tick
         self._probes: dict[str, _Probe] = {}

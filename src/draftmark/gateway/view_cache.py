@@ -26,7 +26,7 @@ from draftmark.gateway.floor_reader import FloorReader
 from draftmark.gateway.model_cache import ModelCache
 from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.gateway.shared_read import SharedRead
-from draftmark.gateway.silence_monitor import SilenceMonitor
+from draftmark.gateway.silence_monitor import SAMPLE_NODE_COUNT, SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
 from draftmark.gateway.witness_reader import WitnessReader
 from draftmark.gateway.workload import WorkloadReporter
@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 START_TIMEOUT_S = 10.0
 MIN_COORDINATOR_TIMEOUT_S = 1.0  # For the reads that every answer needs, whatever its timeout_ms.
 _TABLE_LOAD_TIMEOUT_S = 0.1  # A published view is then served, and only the queries of its unloaded tables wait.
+_MAX_VIEW_INTERVAL_S = 2.5  # While acknowledged rows are unpublished. Ticks are then at most 2 s apart.
 _TICK_READ_INTERVAL_S = 1.0
 _CLEANUP_INTERVAL_S = 5.0
 _COMPACTION_INTERVAL_S = 0.2
@@ -81,6 +82,7 @@ class ViewCache:
         self._tick = 0
         self._views: tuple[ServedView, ...] = ()  # Of those two, if `_tick` is stale and if it is fresh.
         self._written_tick = 0
+        self._awaited_since_s = 0.0  # Since when rows through `_written_tick` have waited for the view after `_tick`.
         self._demands: set[_Demand] = set()
         self._has_work = asyncio.Event()
         self._view_changed = Signal()
@@ -197,6 +199,8 @@ class ViewCache:
     def notify_write(self, tick: int) -> None:
         """Tell the controller that rows with `tick` were acknowledged, so that it may publish them early."""
         if tick > self._written_tick:
+            if self._written_tick <= self._tick:
+                self._awaited_since_s = time.monotonic()
             self._written_tick = tick
             self._link.send_report()
 
@@ -266,7 +270,13 @@ class ViewCache:
             self._demands.remove(demand)
 
     def _get_outdated_tick(self) -> int | None:
-        return self._tick if any(demand.tick > self._tick for demand in self._demands) else None
+        """Late rows count only in a small cluster, since all gateways that ingest would ping the same sample."""
+        has_late_rows = (
+            self._written_tick > self._tick
+            and time.monotonic() - self._awaited_since_s > _MAX_VIEW_INTERVAL_S
+            and len(self._context.topology.nodes) <= SAMPLE_NODE_COUNT
+        )
+        return self._tick if has_late_rows or any(demand.tick > self._tick for demand in self._demands) else None
 
     def _create_report(self) -> GatewayReport:
         manifests = self._list_manifests()
@@ -338,6 +348,7 @@ class ViewCache:
             for replaced in itertools.takewhile(lambda other: other is not loaded, self._list_manifests()):
                 replaced.is_released = True
             self._tick, self._loaded, self.witnesses.view = record.tick, loaded, record
+            self._awaited_since_s = time.monotonic()
             if loaded.manifest.lagging_shards:
                 self._views = (ServedView(record.tick, "partial", loaded),) * 2
             else:
