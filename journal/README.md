@@ -57,6 +57,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [A lease on the published view](view-lease.md)
 - [Estimates without the coordinator's quorum](reads-without-quorum.md)
 - [A steady state on one host](steady-state.md)
+- [Slow builds and the tail](slow-builds.md)
 
 ## Scans and refinement
 
