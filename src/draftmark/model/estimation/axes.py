@@ -64,21 +64,21 @@ def get_passing_ranges(view: SynopsisView, conditions: Conditions, name: str, ra
 
 
 @compile_kernel
-def _cut_pieces(pieces: np.ndarray, starts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return the parts of `pieces` between the ascending `starts`, and [(index of the piece, of the start), part]."""
+def _cut_subranges(subranges: np.ndarray, starts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the parts of `subranges` between the ascending `starts`, and [(subrange index, start index), part]."""
     parts, owners = (
-        np.empty((len(pieces) + len(starts), 2), np.int64),
-        np.empty((2, len(pieces) + len(starts)), np.int64),
+        np.empty((len(subranges) + len(starts), 2), np.int64),
+        np.empty((2, len(subranges) + len(starts)), np.int64),
     )
     count = index = 0
-    for piece in range(len(pieces)):
-        low, high = pieces[piece, 0], pieces[piece, 1]
+    for subrange in range(len(subranges)):
+        low, high = subranges[subrange, 0], subranges[subrange, 1]
         while True:
             while index + 1 < len(starts) and starts[index + 1] <= low:
                 index += 1
             is_last = index + 1 >= len(starts) or starts[index + 1] > high
             parts[count, 0], parts[count, 1] = low, high if is_last else starts[index + 1] - 1
-            owners[0, count], owners[1, count], count = piece, index, count + 1
+            owners[0, count], owners[1, count], count = subrange, index, count + 1
             if is_last:
                 break
             low = starts[index + 1]
@@ -86,26 +86,26 @@ def _cut_pieces(pieces: np.ndarray, starts: np.ndarray) -> tuple[np.ndarray, np.
 
 
 @compile_kernel
-def _number_pieces(
-    pieces: np.ndarray, labels: np.ndarray, sorted_labels: np.ndarray, passing: np.ndarray
+def _number_subranges(
+    subranges: np.ndarray, labels: np.ndarray, sorted_labels: np.ndarray, passing: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return the pieces, their positions by the ranks of their `labels`, and the index of a label for each rank.
+    """Return the subranges, their positions by the ranks of their `labels`, and the index of a label for each rank.
 
-    It joins the pieces of a position within each range of `passing`: a bucket that two share is no control.
+    It joins the subranges of a position within each range of `passing`: a bucket that two share is no control.
     """
     distinct_count = count = range_index = 0
     for label in sorted_labels:
         if distinct_count == 0 or label != sorted_labels[distinct_count - 1]:
             sorted_labels[distinct_count], distinct_count = label, distinct_count + 1
-    joined, positions = np.empty_like(pieces), np.empty(len(pieces), np.int64)
+    joined, positions = np.empty_like(subranges), np.empty(len(subranges), np.int64)
     label_indices = np.empty(distinct_count, np.int64)
     for index, label in enumerate(labels):
         rank, previous_range = np.searchsorted(sorted_labels[:distinct_count], label), range_index
-        while passing[range_index, 1] < pieces[index, 0]:
+        while passing[range_index, 1] < subranges[index, 0]:
             range_index += 1
         if count == 0 or positions[count - 1] != rank + 1 or range_index != previous_range:
-            joined[count, 0], positions[count], count = pieces[index, 0], rank + 1, count + 1
-        joined[count - 1, 1], label_indices[rank] = pieces[index, 1], index
+            joined[count, 0], positions[count], count = subranges[index, 0], rank + 1, count + 1
+        joined[count - 1, 1], label_indices[rank] = subranges[index, 1], index
     return joined[:count], positions[:count], label_indices
 
 
@@ -136,39 +136,39 @@ class CategoryAxis:
 
 
 class NumberAxis:
-    """`pieces` are sorted, disjoint, closed ranges of ordinals that hold all passing values. Each has one position."""
+    """`subranges` are sorted, disjoint, closed ranges of ordinals with all passing values. Each has one position."""
 
     def __init__(self, view: SynopsisView, name: str, keys: Sequence[GroupKey], conditions: Conditions) -> None:
         self._view, self.name, self._type = view, name, view.schema.get_column(name).storage_type
         passing = np.array(_get_condition_ranges(view, conditions, name), order="C")
         labels: list[np.ndarray] = []
-        self.pieces, _ = intersect_ranges(passing, view.get_shared(_unite_bins, name))
+        self.subranges, _ = intersect_ranges(passing, view.get_shared(_unite_bins, name))
         for key in keys:
-            starts, own_labels = self._divide_pieces(key)
-            self.pieces, (piece_indices, start_indices) = _cut_pieces(self.pieces, np.array(starts))
-            labels = [*(each[piece_indices] for each in labels), own_labels[start_indices]]
+            starts, own_labels = self._divide_subranges(key)
+            self.subranges, (subrange_indices, start_indices) = _cut_subranges(self.subranges, np.array(starts))
+            labels = [*(each[subrange_indices] for each in labels), own_labels[start_indices]]
         ranked = labels[0] if len(keys) == 1 else np.unique(labels, return_inverse=True, axis=1)[1].ravel()
-        self.pieces, self.positions, indices = _number_pieces(self.pieces, ranked, np.sort(ranked), passing)
+        self.subranges, self.positions, indices = _number_subranges(self.subranges, ranked, np.sort(ranked), passing)
         self._labels = {key: each[indices] for key, each in zip(keys, labels, strict=True)}
         self.size = len(indices) + 1
 
-    def _divide_pieces(self, key: GroupKey) -> tuple[np.ndarray, np.ndarray]:
+    def _divide_subranges(self, key: GroupKey) -> tuple[np.ndarray, np.ndarray]:
         """Return ascending ordinals at which the label of `key` changes, and the labels."""
-        if not len(pieces := self.pieces):
-            return pieces[:, 0], pieces[:, 0]
+        if not len(subranges := self.subranges):
+            return subranges[:, 0], subranges[:, 0]
         if isinstance(key, ColumnKey):
             key = self._convert_column_key()
         if isinstance(key, TimeBucketKey | TimeFieldKey):
-            edges, labels = compute_time_edges(key, pieces[:, 0], pieces[:, 1] + 1)
+            edges, labels = compute_time_edges(key, subranges[:, 0], subranges[:, 1] + 1)
         elif key == NumericBucketKey(self.name, 1) and not self._is_double:
-            check_bucket_count(key, int((spans := _measure_spans(pieces)).sum()))
-            counts = spans.astype(np.int64)  # The pieces may be far apart.
-            values = (pieces[:, 0] - counts.cumsum() + counts).repeat(counts) + np.arange(counts.sum())
+            check_bucket_count(key, int((spans := _measure_spans(subranges)).sum()))
+            counts = spans.astype(np.int64)  # The subranges may be far apart.
+            values = (subranges[:, 0] - counts.cumsum() + counts).repeat(counts) + np.arange(counts.sum())
             return values, values
         else:
-            bounds = convert_from_ordinals(pieces[[0, -1], [0, 1]], self._is_double)
+            bounds = convert_from_ordinals(subranges[[0, -1], [0, 1]], self._is_double)
             edges, labels = compute_bucket_edges(key, *bounds.tolist())
-        return np.append(pieces[0, 0], convert_to_ordinals(edges[1:-1])), labels
+        return np.append(subranges[0, 0], convert_to_ordinals(edges[1:-1])), labels
 
     @property
     def _is_double(self) -> bool:
@@ -179,7 +179,7 @@ class NumberAxis:
             raise build_needs_exact_error(f'models do not group by the values of DOUBLE PRECISION column "{self.name}"')
         if self._type is StorageType.TIMESTAMP:
             return TimeBucketKey(self.name, "fixed", 1)
-        if _measure_spans(self.pieces).sum() > MAX_DENSE_VALUE_COUNT:
+        if _measure_spans(self.subranges).sum() > MAX_DENSE_VALUE_COUNT:
             all_bins = [list_occupied_bins(stored, self.name) for stored in self._view.synopses]
             tail_count = sum(counts @ (_measure_spans(bins) > _MIN_TAIL_BIN_SPAN) for bins, counts in all_bins)
             if tail_count > _MAX_TAIL_SHARE * self._view.row_count:
@@ -192,18 +192,18 @@ class NumberAxis:
     def count_rows(self, index: int, conditions: Conditions) -> np.ndarray:
         stored = self._view.synopses[index]
         bins, row_counts = list_occupied_bins(stored, self.name)
-        pieces = get_passing_ranges(self._view, conditions, self.name, self.pieces)
-        overlaps, bin_indices = intersect_ranges(pieces, bins)
+        subranges = get_passing_ranges(self._view, conditions, self.name, self.subranges)
+        overlaps, bin_indices = intersect_ranges(subranges, bins)
         counts = np.bincount(self.locate_ordinals(overlaps[:, 0]), row_counts[bin_indices], self.size)
         return np.append(count_nulls(stored, self.name) * (not conditions.excludes_null(self.name)), counts[1:])
 
     def restrict_conditions(self, conditions: Conditions, position: int) -> Conditions:
-        ranges = get_passing_ranges(self._view, conditions, self.name, self.pieces[self.positions == position])
+        ranges = get_passing_ranges(self._view, conditions, self.name, self.subranges[self.positions == position])
         return conditions._replace(numbers=conditions.numbers | {self.name: ValueSet(ranges, position == 0)})
 
     def locate_ordinals(self, ordinals: np.ndarray) -> np.ndarray:
-        """Return the positions of `ordinals`, which must be in `pieces`."""
-        return np.append(self.positions, 0).take(self.pieces[:, 1].searchsorted(ordinals))
+        """Return the positions of `ordinals`, which must be in `subranges`."""
+        return np.append(self.positions, 0).take(self.subranges[:, 1].searchsorted(ordinals))
 
     def find_positions(self, index: int, rows: SampleRows, row_indices: np.ndarray) -> np.ndarray:
         """The rows must pass the conditions."""
@@ -215,7 +215,7 @@ class NumberAxis:
     def find_limits(self) -> np.ndarray:
         """Return [(low, high), position] of the column's values."""
         limits = np.repeat([np.inf, -np.inf], self.size).reshape(2, -1)
-        lows, highs = convert_from_ordinals(self.pieces, self._is_double).T
+        lows, highs = convert_from_ordinals(self.subranges, self._is_double).T
         np.minimum.at(limits[0], self.positions, lows)
         np.maximum.at(limits[1], self.positions, highs)
         return limits

@@ -59,13 +59,13 @@ RESIDUALS = np.dtype(
         ("max_errors", np.float64, (2, 2, 2)),
     ]
 )
-SLICE = np.dtype([("cell", np.int32), ("stratum", np.int32), ("window", np.int32)])
+SLICE = np.dtype([("cell", np.int32), ("stratum", np.int32), ("extent", np.int32)])
 
 
 class Slices(NamedTuple):
     """The unresolved slices of all sources."""
 
-    windows: np.ndarray  # WINDOW
+    extents: np.ndarray  # EXTENT
     slices: np.ndarray  # SLICE
     starts: np.ndarray  # [source + 1]: the index of its first slice.
 

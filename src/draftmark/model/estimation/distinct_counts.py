@@ -68,7 +68,7 @@ def _find_key_groups(grouping: Grouping, sketches: SketchSet) -> np.ndarray:
 
 def _add_sketches(grouping: Grouping, sketches: SketchSet, evidence: dict[int, _Evidence]) -> None:
     if grouping.time_axis:
-        ranges, time_groups = grouping.time_axis.pieces, grouping.time_axis.positions - 1
+        ranges, time_groups = grouping.time_axis.subranges, grouping.time_axis.positions - 1
     else:
         ranges = grouping.conditions.time_ranges - [0, 1]
         time_groups = np.zeros(len(ranges), np.int64)

@@ -10,7 +10,7 @@ from draftmark.model.estimation.intervals import MEAN, VARIANCE, solve_distance
 from draftmark.model.estimation.passes import PassRequest, run_pass
 from draftmark.model.estimation.rounds import PassSettings
 from draftmark.model.estimation.scattered_rows import MatchedRows, sum_rows
-from draftmark.model.estimation.time_windows import TimeRanges
+from draftmark.model.estimation.time_extents import TimeRanges
 from draftmark.model.estimation.unread_cells import CellResults
 from draftmark.model.jit import compile_kernel
 from draftmark.sql.aggregation import Measure

@@ -106,7 +106,7 @@ class Evaluation:
 
     def estimate_groups(self, grouping: Grouping) -> GroupEstimates:
         """Return those groups of `grouping` that may have a row."""
-        range_count = len(grouping.time_axis.pieces if grouping.time_axis else grouping.conditions.time_ranges)
+        range_count = len(grouping.time_axis.subranges if grouping.time_axis else grouping.conditions.time_ranges)
         if grouping.time_group_count > 1 and range_count > _BATCH_RANGE_COUNT:
             return self._estimate_time_batches(grouping)
         group_size = max(grouping.time_group_count, range_count // _RANGES_PER_CELL, 1)
@@ -136,13 +136,13 @@ class Evaluation:
                 counting = replace(self.aggregation, measures=(Measure("count"),), top_groups=None)
                 counts = Evaluation(self.view, counting, self.quantile, self.effort).estimate_groups(grouping)
                 check_cell_count(counts.group_count, measure_count)
-        step = max(_BATCH_RANGE_COUNT * grouping.time_group_count // len(axis.pieces), 1)
+        step = max(_BATCH_RANGE_COUNT * grouping.time_group_count // len(axis.subranges), 1)
         order = ((axis.positions - 1) // step).argsort(kind="stable")
-        batches = np.split(axis.pieces[order], np.flatnonzero(np.diff((axis.positions[order] - 1) // step)) + 1)
+        batches = np.split(axis.subranges[order], np.flatnonzero(np.diff((axis.positions[order] - 1) // step)) + 1)
         forecast = ModelForecast(len(batches), f"{measure_count} aggregates of {grouping.cell_count:,} groups")
         budget = self.effort.sampled_row_budget * max(len(self._passes), 1) / len(batches)
-        for pieces in batches:
-            ranges = tuple((low, high + 1) for low, high in merge_ranges(pieces).tolist())
+        for subranges in batches:
+            ranges = tuple((low, high + 1) for low, high in merge_ranges(subranges).tolist())
             predicate = And((self.aggregation.predicate, RangeCondition(axis.name, ranges)))
             aggregation = replace(self.aggregation, predicate=predicate, top_groups=None)
             evaluation = Evaluation(

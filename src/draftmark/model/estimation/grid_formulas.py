@@ -18,7 +18,7 @@ from draftmark.model.estimation.cell_state import (
 )
 from draftmark.model.estimation.filters import FIRST_CUT, INSIDE, MAX_CONTROL_COUNT, OTHER_CUT, OUTSIDE, Filters
 from draftmark.model.estimation.stored_grids import ABSENT, BINS, ROUNDING_SHARE, TOTALS
-from draftmark.model.estimation.time_windows import (
+from draftmark.model.estimation.time_extents import (
     INNER,
 )
 from draftmark.model.jit import compile_helper
@@ -74,7 +74,7 @@ def _read_parts(
     grids: GridReader,
     value: ValueColumn,
     tier: Any,
-    window: Any,
+    extent: Any,
     kind: int,
     stratum: int,
     rows_range: tuple[int, int],
@@ -84,10 +84,10 @@ def _read_parts(
 
     A negative start stands for a row of zeros.
     """
-    grid, width, buckets = tier.grids[kind], tier.stratum_count, window.parts[kind].buckets
+    grid, width, buckets = tier.grids[kind], tier.stratum_count, extent.parts[kind].buckets
     low, high, moment_stride = rows_range[0] * width, rows_range[1] * width, grid.height * width
     noise = previous_rows = previous_nulls = previous_sum = previous_removed = broadcast(0.0)
-    if window.has_sums and grid.noise_offset != ABSENT:
+    if extent.has_sums and grid.noise_offset != ABSENT:
         noise = _load_strata(grids, grid.noise_offset + value.measure * width + stratum - tier.first_stratum)
     for edge in range(4):
         if edge and buckets[edge] == buckets[edge - 1]:
@@ -96,7 +96,7 @@ def _read_parts(
         rows = nulls = total = removed = broadcast(0.0)
         if buckets[edge]:
             rows = _read_rows(grids, index, low, high)
-        if buckets[edge] and window.has_sums:
+        if buckets[edge] and extent.has_sums:
             total = _read_rows(grids, index + (1 + value.measure) * moment_stride, low, high)
             if value.null_moment >= 0:
                 nulls = _read_rows(grids, index + value.null_moment * moment_stride, low, high)
@@ -170,7 +170,7 @@ def integrate_strata(
     filters: Filters,
     value: ValueColumn,
     tier: Any,
-    window: Any,
+    extent: Any,
     stratum: int,
     is_decided: bool,
     scratch: tuple[np.ndarray, np.ndarray, np.ndarray],
@@ -181,20 +181,20 @@ def integrate_strata(
     """
     sums, features, outputs = scratch
     _clear_sums(sums, _IN_TOTALS, _IN_TOTALS + 1)
-    _read_parts(grids, value, tier, window, TOTALS, stratum, (-1, 0), sums[_IN_TOTALS])
+    _read_parts(grids, value, tier, extent, TOTALS, stratum, (-1, 0), sums[_IN_TOTALS])
     # The smallest known superset of the matching rows.
     high_rows, high_values = _add_parts(sums, _IN_TOTALS, ROWS), _add_parts(sums, _IN_TOTALS, VALUES)
     high_sum, high_noise = _add_parts(sums, _IN_TOTALS, SUM), _add_parts(sums, _IN_TOTALS, NOISE)
     if not count_lanes(high_rows != 0):
         return False
-    totals, bins = window.parts[TOTALS], window.parts[BINS]
+    totals, bins = extent.parts[TOTALS], extent.parts[BINS]
     low_rows, low_sum = sums[_IN_TOTALS, ROWS, INNER], sums[_IN_TOTALS, SUM, INNER]
     coarse_rows = coarse_sum = broadcast(0.0)  # The same lower bounds, from the inner buckets of the bins.
     max_sum, noise, row_rate, value_rate = high_sum, high_noise, broadcast(1.0), broadcast(1.0)
     range_rows = max(_weigh(sums, _IN_TOTALS, ROWS, totals.shares), _MIN_ROW_COUNT)
     range_values = _weigh(sums, _IN_TOTALS, VALUES, totals.shares)
     range_sum = mean = select(range_values > 0, _weigh(sums, _IN_TOTALS, SUM, totals.shares), 0.0)
-    if has_bins := window.bin_level >= 0 and len(filters.steps) > 0:
+    if has_bins := extent.bin_level >= 0 and len(filters.steps) > 0:
         mean = _divide_or_zero(range_sum, range_values)
     for target in range(NOISE + 1):
         features[0, target] = _weigh(sums, _IN_TOTALS, target, totals.control_shares)
@@ -204,7 +204,7 @@ def integrate_strata(
             row_rate, value_rate = row_rate * filters.pass_rates[index], value_rate * filters.pass_rates[index]
             is_decided &= filters.columns[index].range_count == 0
             continue
-        steps, feature = filters.steps[index, window.bin_level], FIRST_FILTER_FEATURE + 2 * index
+        steps, feature = filters.steps[index, extent.bin_level], FIRST_FILTER_FEATURE + 2 * index
         _clear_sums(sums, 0, _IN_TOTALS)
         for step in range(steps.count):
             rows_range = steps.rows[step] if step else -1, steps.rows[step + 1]
@@ -212,7 +212,7 @@ def integrate_strata(
                 GridReader(grids.address, np.int64(0), grids.next_offset),
                 value,
                 tier,
-                window,
+                extent,
                 BINS,
                 stratum,
                 rows_range,
@@ -229,7 +229,7 @@ def integrate_strata(
         all_sum, passing_sum, _ = _weigh_classes(sums, SUM, bins.shares, steps)
         own_rate = _divide_or_zero(passing_rows, all_rows)
         row_rate *= own_rate
-        if window.has_sums:
+        if extent.has_sums:
             own_rate = _divide_or_zero(passing_values, all_values)
             passing_mean, all_mean = passing_sum / passing_values, all_sum / all_values
             new_mean = mean + (passing_mean - all_mean)
@@ -263,9 +263,9 @@ def integrate_strata(
         select(is_decided, max(low_sum, coarse_sum), 0.0),
     )
     excess, minimum, maximum = high_rows - low_rows, broadcast(value.minimum), broadcast(value.maximum)
-    if window.has_extremes:
-        minimum = max(minimum, _load_strata(grids, window.extreme_offsets[LOW] + stratum))
-        maximum = min(maximum, _load_strata(grids, window.extreme_offsets[HIGH] + stratum))
+    if extent.has_extremes:
+        minimum = max(minimum, _load_strata(grids, extent.extreme_offsets[LOW] + stratum))
+        maximum = min(maximum, _load_strata(grids, extent.extreme_offsets[HIGH] + stratum))
     min_match, max_match = max(minimum, value.min_match), min(maximum, value.max_match)
     has_values = (min_match <= max_match) & (high_values != 0)
     high_values, high_sum = select(has_values, high_values, 0.0), select(has_values, high_sum, 0.0)
@@ -273,12 +273,12 @@ def integrate_strata(
         select(has_values, min_match, np.inf),
         select(has_values, max_match, -np.inf),
     )
-    low_values = max(high_values - excess, 0.0) * window.has_sums
+    low_values = max(high_values - excess, 0.0) * extent.has_sums
     low_values = low_values if value.may_be_null else min(max(low_values, low_rows), high_values)
     low_limit = min_match * select(min_match < 0, high_values, low_values)
     high_limit = max_match * select(max_match < 0, low_values, high_values)
     outputs[ROUNDING] = broadcast(0.0)
-    if window.has_sums:
+    if extent.has_sums:
         outputs[ROUNDING] = _bound_rounding(grids, value, tier, stratum, (minimum, maximum), (high_rows, high_sum))
         margin, excess_values = _NOISE_LIMIT * math.sqrt(high_noise), min(excess, high_values)
         is_exact = (excess == 0) & (margin == 0)
@@ -299,7 +299,7 @@ def integrate_strata(
         minimum,
         maximum,
     )
-    outputs[IS_OPEN] = select((excess != 0) | (has_values & (value.address != 0 and not window.has_sums)), 1.0, 0.0)
+    outputs[IS_OPEN] = select((excess != 0) | (has_values & (value.address != 0 and not extent.has_sums)), 1.0, 0.0)
     outputs[GUESSED_ROWS], outputs[GUESSED_VALUES] = range_rows * row_rate, range_values * value_rate
     outputs[GUESSED_SUM], outputs[RANGE_ROWS], outputs[READ_ROWS] = (
         (range_values * mean if has_bins else range_sum) * value_rate,

@@ -18,7 +18,7 @@ from draftmark.model.estimation.axes import Axis, CategoryAxis, NumberAxis
 from draftmark.model.estimation.conditions import Conditions, intersect_ranges
 from draftmark.model.estimation.stratum_choice import choose_strata
 from draftmark.model.estimation.table_view import SynopsisView
-from draftmark.model.estimation.time_windows import TimeRanges
+from draftmark.model.estimation.time_extents import TimeRanges
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.vectors import LANE_COUNT, gather_vector, load_vector, pack_mask
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, GroupKey
@@ -174,7 +174,7 @@ class Grouping:
         return group_ids // self.strides[axis] % axis.size if len(self.strides) > 1 else group_ids
 
     def _choose_all_strata(self, conditions: Conditions) -> list[StratumChoice]:
-        range_count, choices = len(self.time_axis.pieces if self.time_axis else conditions.time_ranges), []
+        range_count, choices = len(self.time_axis.subranges if self.time_axis else conditions.time_ranges), []
         strides = {axis.name: stride for axis, stride in self.strides.items() if type(axis) is CategoryAxis}
         for index, columns, strata, group_ids in choose_strata(self.view, conditions, strides, range_count):
             open_axes = {}
@@ -199,7 +199,7 @@ class Grouping:
     def divide_ranges(self, conditions: Conditions) -> TimeRanges:
         if not self.time_axis:
             return TimeRanges(conditions.time_ranges, np.zeros(len(conditions.time_ranges), np.int64), 1)
-        ranges, groups = self.time_axis.pieces, self.time_axis.positions - 1
+        ranges, groups = self.time_axis.subranges, self.time_axis.positions - 1
         if conditions.time_ranges is not self.conditions.time_ranges:
             ranges, indices = intersect_ranges(conditions.time_ranges - [0, 1], ranges)
             groups = groups[indices]

@@ -53,11 +53,11 @@ from draftmark.model.estimation.source_table import (
     get_value,
 )
 from draftmark.model.estimation.stored_grids import ABSENT, TOTALS
-from draftmark.model.estimation.time_windows import (
-    MAX_PIECE_COUNT,
+from draftmark.model.estimation.time_extents import (
+    MAX_SUBRANGE_COUNT,
     TimeRanges,
     divide_range,
-    fill_window,
+    fill_extent,
 )
 from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.vectors import (
@@ -96,7 +96,7 @@ _HIGH_LANES, _KEPT_LANES = _LOW_LANES << HIGH, (1 << _FIELDS["feature_count"]) >
 
 @compile_helper
 def _fill_addends(
-    selection: Selection, window: Any, outputs: np.ndarray, features: np.ndarray, addends: np.ndarray
+    selection: Selection, extent: Any, outputs: np.ndarray, features: np.ndarray, addends: np.ndarray
 ) -> None:
     """Fill a vector for each float64 of a CELL. The others of `addends` stay 0."""
     is_open, zeros = outputs[IS_OPEN] != 0, broadcast(0.0)
@@ -113,13 +113,13 @@ def _fill_addends(
     addends[_SUPPLY] = select(is_open, outputs[READ_ROWS] * selection.sample_rate, 0.0)
     addends[_MODEL + ROWS] = model_rows = select(is_open, outputs[GUESSED_ROWS], 0.0)
     addends[_FIRST_TOTALS + ROWS] = feature_rows = select(is_open, features[0, ROWS], 0.0)
-    is_summed = is_open & (window.has_sums != 0)
+    is_summed = is_open & (extent.has_sums != 0)
     addends[_MODEL + VALUES] = select(is_summed, outputs[GUESSED_VALUES], 0.0)
     addends[_MODEL + SUM] = select(is_summed, outputs[GUESSED_SUM], 0.0)
     for target in range(VALUES, NOISE + 1):
         addends[_FIRST_TOTALS + target] = select(is_summed, features[0, target], 0.0)
-    addends[_MODEL + UNSUMMED] = zeros if window.has_sums else model_rows
-    addends[_FIRST_TOTALS + UNSUMMED] = zeros if window.has_sums else feature_rows
+    addends[_MODEL + UNSUMMED] = zeros if extent.has_sums else model_rows
+    addends[_FIRST_TOTALS + UNSUMMED] = zeros if extent.has_sums else feature_rows
 
 
 @compile_helper
@@ -132,13 +132,13 @@ def _add_cell(addend: int, cell: int) -> None:
 
 
 @compile_helper
-def _add_bin_features(window: Any, features: np.ndarray, cell: Any, totals: np.ndarray) -> None:
+def _add_bin_features(extent: Any, features: np.ndarray, cell: Any, totals: np.ndarray) -> None:
     """Add one lane of the features after the first to `totals`, which are uninitialized until `cell` has them."""
     if cell.feature_count <= 1:
         cell.feature_count, totals[:] = len(totals), 0
     for feature in range(1, len(totals)):
         totals[feature, ROWS] += features[feature, ROWS]
-        if window.has_sums:
+        if extent.has_sums:
             for target in range(VALUES, NOISE + 1):
                 totals[feature, target] += features[feature, target]
         else:
@@ -192,14 +192,14 @@ def _integrate_source(
     feature_totals: np.ndarray,
     outlines: np.ndarray,
 ) -> tuple[int, int]:
-    """Return the `counts` of windows and slices after those of `source`."""
+    """Return the `counts` of extents and slices after those of `source`."""
     grids, profile, value, selection = (
         get_grids(source),
         get_time_profile(source),
         get_value(source),
         get_selection(source),
     )
-    windows, slices, (window_count, slice_count) = unresolved.windows, unresolved.slices, counts
+    extents, slices, (extent_count, slice_count) = unresolved.extents, unresolved.slices, counts
     features, outputs = allocate_stack(_FEATURES_BYTES), allocate_stack(_OUTPUTS_BYTES)
     scratch = (
         view_array(allocate_stack(_SUMS_BYTES), broadcast(0.0), SUMS_SHAPE),
@@ -225,43 +225,43 @@ def _integrate_source(
         )
         has_sums = value.measure >= 0 and tier.grids[TOTALS].moment_count > 1
         # Without a filter, the whole buckets of a range are a resolved slice, whose sampled rows need not be read.
-        piece_count = MAX_PIECE_COUNT if is_unfiltered and (has_sums or not value.address) else 1
-        for item in range(piece_count * len(ranges.groups) if first < stop else 0):
-            range_index, piece_index = divmod(item, piece_count)
-            piece = ranges.edges[range_index, 0], ranges.edges[range_index, 1]
-            if piece_count > 1:
-                edges = divide_range(grids.bucket_edges, tier, piece[0], piece[1])
-                piece = edges[piece_index], edges[piece_index + 1]
-            window, time_group = windows[window_count], ranges.groups[range_index]
-            window.bin_level = tier.bin_level if has_filter else -1
-            window.has_sums = has_sums
-            window.has_extremes = value.measure >= 0 and tier.extreme_offset != ABSENT
+        subrange_count = MAX_SUBRANGE_COUNT if is_unfiltered and (has_sums or not value.address) else 1
+        for item in range(subrange_count * len(ranges.groups) if first < stop else 0):
+            range_index, subrange_index = divmod(item, subrange_count)
+            subrange = ranges.edges[range_index, 0], ranges.edges[range_index, 1]
+            if subrange_count > 1:
+                edges = divide_range(grids.bucket_edges, tier, subrange[0], subrange[1])
+                subrange = edges[subrange_index], edges[subrange_index + 1]
+            extent, time_group = extents[extent_count], ranges.groups[range_index]
+            extent.bin_level = tier.bin_level if has_filter else -1
+            extent.has_sums = has_sums
+            extent.has_extremes = value.measure >= 0 and tier.extreme_offset != ABSENT
             for side in (LOW, HIGH):
                 row = 2 * value.measure + side
-                window.extreme_offsets[side] = tier.extreme_offset + row * tier.stratum_count - tier.first_stratum
-            if piece[0] >= piece[1] or not fill_window(
-                grids.bucket_edges, profile, tier, ranges, range_index, piece, window
+                extent.extreme_offsets[side] = tier.extreme_offset + row * tier.stratum_count - tier.first_stratum
+            if subrange[0] >= subrange[1] or not fill_extent(
+                grids.bucket_edges, profile, tier, ranges, range_index, subrange, extent
             ):
                 continue
             stop_index = first
             while stop_index < stop:
-                count, is_gathered = _choose_lanes(strata[stop_index:stop], window.bin_level < 0, offsets)
+                count, is_gathered = _choose_lanes(strata[stop_index:stop], extent.bin_level < 0, offsets)
                 first_index, stop_index, stratum = stop_index, stop_index + count, np.int64(strata[stop_index])
                 next_offset = strata[np.uint64(stop_index)] - stratum if stop_index < stop and not is_gathered else 0
                 reader = GridReader(
                     np.int64(grids.values.ctypes.data), np.int64(offsets.ctypes.data) * is_gathered, next_offset
                 )
-                if not integrate_strata(reader, filters, value, tier, window, stratum, not is_ranking, scratch):
+                if not integrate_strata(reader, filters, value, tier, extent, stratum, not is_ranking, scratch):
                     continue
                 lanes = _GATHERED_LANES[:count] if is_gathered else offsets[:count]
                 if is_outline:
                     origin = np.int64(outlines.ctypes.data) + time_group * outlines.strides[0]
                     targets = lanes, groups[first_index:stop], origin, ranges.group_count * outlines.strides[0]
                     if is_ranking:
-                        fill_ranking_addends(value.address != 0, window, scratch[2], addends)
+                        fill_ranking_addends(value.address != 0, extent, scratch[2], addends)
                         _add_rankings(addend_vectors, *targets)
                     else:
-                        fill_outline_addends(selection, window, scratch[2], addends)
+                        fill_outline_addends(selection, extent, scratch[2], addends)
                         transpose_vectors(addend_vectors, cell_addends, VECTOR_BYTES)
                         _add_outlines(cell_addends, *targets)
                     continue
@@ -269,7 +269,7 @@ def _integrate_source(
                     pack_mask(scratch[2][2 * ROWS + HIGH] != 0),
                     pack_mask(scratch[2][IS_OPEN] != 0),
                 )
-                _fill_addends(selection, window, scratch[2], scratch[1], addends)
+                _fill_addends(selection, extent, scratch[2], scratch[1], addends)
                 for half in range(2):
                     vectors = addend_vectors + half * LANE_COUNT * VECTOR_BYTES
                     transpose_vectors(vectors, cell_addends + half * VECTOR_BYTES, _CELL_BYTES)
@@ -284,18 +284,18 @@ def _integrate_source(
                         prefetch_far(np.int64(cells.ctypes.data) + next_cell * _CELL_BYTES + line)
                     if open_lanes >> lane & 1:
                         record, slice_count = slices[np.uint64(slice_count)], slice_count + 1
-                        record.cell, record.stratum, record.window = cell, stratum + offset, window_count
-                        if window.bin_level >= 0:
+                        record.cell, record.stratum, record.extent = cell, stratum + offset, extent_count
+                        if extent.bin_level >= 0:
                             next_totals = feature_totals[np.uint64(next_cell)]
                             prefetch_range(next_totals, UNSUMMED + 1, next_totals.size)
                             _add_bin_features(
-                                window, feature_lanes[:, :, np.uint64(lane)], cells[cell], feature_totals[cell]
+                                extent, feature_lanes[:, :, np.uint64(lane)], cells[cell], feature_totals[cell]
                             )
                     _add_cell(
                         cell_addends + lane * _CELL_BYTES, np.int64(cells.ctypes.data) + np.int64(cell) * _CELL_BYTES
                     )
-            window_count += not is_outline
-    return window_count, slice_count
+            extent_count += not is_outline
+    return extent_count, slice_count
 
 
 @compile_hot_kernel
@@ -309,7 +309,7 @@ def integrate_grids(
 ) -> None:
     """Add to `cells`, and fill `unresolved`. `keep_active_cells` completes `feature_totals` [cell, feature, total].
 
-    If there are `outlines` [cell, field] of either kind, add only to those. That needs one window and no slice.
+    If there are `outlines` [cell, field] of either kind, add only to those. That needs one extent and no slice.
     """
     counts, starts = (np.int64(0), np.int64(0)), unresolved.starts
     for index, source in enumerate(table.sources):

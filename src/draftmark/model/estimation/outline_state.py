@@ -35,31 +35,31 @@ _MAX_LANES = 1 << DETAIL | 3 << EXTREMES  # The others are sums.
 
 
 @compile_helper
-def fill_ranking_addends(has_value: bool, window: Any, outputs: np.ndarray, addends: np.ndarray) -> None:
+def fill_ranking_addends(has_value: bool, extent: Any, outputs: np.ndarray, addends: np.ndarray) -> None:
     """`outputs` are from `integrate_strata`. Fill a vector for each field."""
     limit, guess = outputs[2 * ROWS + HIGH], outputs[GUESSED_ROWS]
     is_occupied = limit != 0
     if has_value:
         limit = outputs[2 * SUM + HIGH] + outputs[ROUNDING]
-        guess = outputs[GUESSED_SUM] if window.has_sums else broadcast(0.0)
+        guess = outputs[GUESSED_SUM] if extent.has_sums else broadcast(0.0)
     addends[RANKING_LIMIT], addends[RANKING_GUESS] = select(is_occupied, limit, 0.0), select(is_occupied, guess, 0.0)
 
 
 @compile_helper
-def fill_outline_addends(selection: Selection, window: Any, outputs: np.ndarray, addends: np.ndarray) -> None:
+def fill_outline_addends(selection: Selection, extent: Any, outputs: np.ndarray, addends: np.ndarray) -> None:
     """`outputs` are from `integrate_strata`. Fill a vector for each field."""
     is_open = outputs[IS_OPEN] != 0
     for output in range(2 * SUM + 2):
         addends[LIMITS + output] = outputs[output]
     addends[MODEL + ROWS] = select(is_open, outputs[GUESSED_ROWS], outputs[2 * ROWS + HIGH])
     for target, guessed, resolved in ((VALUES, GUESSED_VALUES, 2 * VALUES + HIGH), (SUM, GUESSED_SUM, HIGH_SUM)):
-        guess = outputs[guessed] if window.has_sums else broadcast(0.0)
+        guess = outputs[guessed] if extent.has_sums else broadcast(0.0)
         addends[MODEL + target] = select(is_open, guess, outputs[resolved])
-    addends[UNSUMMED_ROWS] = select(is_open & (window.has_sums == 0), outputs[GUESSED_ROWS], 0.0)
+    addends[UNSUMMED_ROWS] = select(is_open & (extent.has_sums == 0), outputs[GUESSED_ROWS], 0.0)
     addends[SUM_ROUNDING] = select(outputs[2 * ROWS + HIGH] != 0, outputs[ROUNDING], 0.0)
     addends[DEMAND] = select(is_open, outputs[READ_ROWS] * selection.mean_size, 0.0)
     addends[SUPPLY] = select(is_open, outputs[READ_ROWS] * selection.sample_rate, 0.0)
-    detail = HAS_ALL_ROWS if selection.sample_rate >= 1 else HAS_BINS if window.bin_level >= 0 else NO_DETAIL
+    detail = HAS_ALL_ROWS if selection.sample_rate >= 1 else HAS_BINS if extent.bin_level >= 0 else NO_DETAIL
     addends[DETAIL] = select(is_open, detail, NO_DETAIL)
     addends[EXTREMES + LOW], addends[EXTREMES + HIGH] = -outputs[MIN_MATCH], outputs[MAX_MATCH]
 

@@ -37,7 +37,7 @@ from draftmark.model.estimation.outline_state import (
 from draftmark.model.estimation.passes import PassRequest, PassResult, run_pass
 from draftmark.model.estimation.rounds import PassSettings
 from draftmark.model.estimation.source_table import get_selection
-from draftmark.model.estimation.time_windows import WINDOW
+from draftmark.model.estimation.time_extents import EXTENT
 from draftmark.model.estimation.unread_cells import CellResults, finish_cell
 from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.vectors import LANE_COUNT, VECTOR_BYTES, allocate_stack, load_vector, store_vector, view_array
@@ -60,7 +60,7 @@ class _Needs(NamedTuple):
 
 def _add_outlines(request: PassRequest, outlines: np.ndarray) -> None:
     table = request.compiled.table
-    slices = Slices(np.empty(1, WINDOW), np.empty(0, SLICE), np.empty(len(table.sources) + 1, np.int64))
+    slices = Slices(np.empty(1, EXTENT), np.empty(0, SLICE), np.empty(len(table.sources) + 1, np.int64))
     integrate_grids(table, request.ranges, slices, *_NO_CELLS, outlines)
 
 

@@ -11,7 +11,7 @@ from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking, f
 from draftmark.model.estimation.cell_state import CELL, RESIDUALS, SLICE
 from draftmark.model.estimation.compiled_sources import CompiledSources
 from draftmark.model.estimation.rounds import INTERRUPTED, PassSettings, run_rounds
-from draftmark.model.estimation.time_windows import WINDOW, TimeRanges
+from draftmark.model.estimation.time_extents import EXTENT, TimeRanges
 from draftmark.model.estimation.unread_cells import CellResults, create_results
 
 _MIN_MAGNITUDE, _MAX_MAGNITUDE = 1e-140, 1e140  # Beyond these, variances can underflow or overflow.
@@ -52,7 +52,7 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ran
         magnitude = (unpredicted[0]["extremes"] * [-1, 1]).max(initial=magnitude)
     if magnitude and not _MIN_MAGNITUDE < magnitude < _MAX_MAGNITUDE:
         quantile = np.inf  # Only the hard limits remain.
-    range_bytes = compiled.tier_count * WINDOW.itemsize + compiled.stratum_count * SLICE.itemsize
+    range_bytes = compiled.tier_count * EXTENT.itemsize + compiled.stratum_count * SLICE.itemsize
     cell_bytes = 768 + 64 * settings.feature_count
     charge_bytes(len(ranges.groups) * range_bytes + settings.cell_count * cell_bytes, "the groups and their strata")
     results = create_results(settings.cell_count)

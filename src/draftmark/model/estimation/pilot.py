@@ -101,7 +101,7 @@ def _move_products(sums: int, feature_count: int, products: np.ndarray) -> None:
 @compile_helper
 def _add_vectors(
     columns: tuple[ScannedSample, Filters, ValueColumn],
-    window: Any,
+    extent: Any,
     control_count: int,
     inverse_scale: float,
     vectors: np.ndarray,
@@ -113,7 +113,7 @@ def _add_vectors(
     total_weight = total_matches = total_values = total_sum = broadcast(0.0)
     for index in range(*index_range):
         location = locate_vector(sample, vectors, index)
-        is_read, matches, fine_shares, coarse_shares = read_times(sample, window, vectors[np.uint64(index)], location)
+        is_read, matches, fine_shares, coarse_shares = read_times(sample, extent, vectors[np.uint64(index)], location)
         store_vector(features, 0, fine_shares)
         store_vector(features, LANE_COUNT, coarse_shares)
         for control, column in enumerate(filters.columns):
@@ -150,7 +150,7 @@ def _add_vectors(
 def _scan_source(
     table: SourceTable,
     source_index: int,
-    windows: np.ndarray,
+    extents: np.ndarray,
     plan: ReadPlan,
     inverse_scales: np.ndarray,
     product_indices: np.ndarray,
@@ -166,22 +166,22 @@ def _scan_source(
         next_matrix = products[product_indices[reads[min(index + PREFETCH_ITEM_COUNT, len(reads) - 1)].cell]]
         prefetch_item(next_matrix, 0)
         prefetch_item(next_matrix[-1], 0)
-        window, matrix = windows[read.window], products[product_indices[read.cell]]
-        control_count = len(filters.steps) if window.bin_level >= 0 else 0
-        for control in range(control_count if window.bin_level != bin_level else 0):
+        extent, matrix = extents[read.extent], products[product_indices[read.cell]]
+        control_count = len(filters.steps) if extent.bin_level >= 0 else 0
+        for control in range(control_count if extent.bin_level != bin_level else 0):
             # With these coefficients, a height tells both features: in a cut bin, it is the passing share plus 2.
-            steps, staircase = filters.steps[control, window.bin_level], staircases + control * STAIRCASE_BYTES
+            steps, staircase = filters.steps[control, extent.bin_level], staircases + control * STAIRCASE_BYTES
             first_heights[control] = fill_staircase(steps, (1.0, 2.0), staircase)
-        inputs = (sample, filters, value), window, control_count, inverse_scales[read.cell]
+        inputs = (sample, filters, value), extent, control_count, inverse_scales[read.cell]
         _add_vectors(*inputs, vectors, (start, np.int64(read.stop_vector)), scratch, matrix[-1])
-        start, bin_level = read.stop_vector, window.bin_level
+        start, bin_level = read.stop_vector, extent.bin_level
         _move_products(sums, FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1, matrix)
 
 
 @compile_hot_kernel
 def scan_pilots(
     table: SourceTable,
-    windows: np.ndarray,
+    extents: np.ndarray,
     plan: ReadPlan,
     inverse_scales: np.ndarray,
     product_indices: np.ndarray,
@@ -189,4 +189,4 @@ def scan_pilots(
 ) -> None:
     """Add to `products[product_indices[cell]]`. A row weighs as much as it adds to the variances of COUNT and SUM."""
     for index in range(len(table.sources)):
-        _scan_source(table, index, windows, plan, inverse_scales, product_indices, products)
+        _scan_source(table, index, extents, plan, inverse_scales, product_indices, products)

@@ -51,20 +51,20 @@ _STAIRCASES_BYTES = STAIRCASE_BYTES * MAX_CONTROL_COUNT
 
 @compile_helper
 def _record_max_weights(
-    value: ValueColumn, window: Any, grid_values: np.ndarray, stratum: int, scale: float, maximums: np.ndarray
+    value: ValueColumn, extent: Any, grid_values: np.ndarray, stratum: int, scale: float, maximums: np.ndarray
 ) -> None:
     negative, positive = value.max_scaled_negative, value.max_scaled_positive
-    if window.has_extremes:
-        negative = min(negative, -grid_values[np.uint64(window.extreme_offsets[LOW] + stratum)])
-        positive = min(positive, grid_values[np.uint64(window.extreme_offsets[HIGH] + stratum)])
+    if extent.has_extremes:
+        negative = min(negative, -grid_values[np.uint64(extent.extreme_offsets[LOW] + stratum)])
+        positive = min(positive, grid_values[np.uint64(extent.extreme_offsets[HIGH] + stratum)])
     for index, magnitude in enumerate((1.0, negative, positive)):
         maximums[index] = max(maximums[index], magnitude * scale)
 
 
 @compile_helper
-def _record_max_errors(filters: Filters, window: Any, coefficients: np.ndarray, maximums: np.ndarray) -> None:
+def _record_max_errors(filters: Filters, extent: Any, coefficients: np.ndarray, maximums: np.ndarray) -> None:
     """Add to `maximums[MATCH or MISMATCH, (negative, positive)]` every prediction that a row of the slice can have."""
-    control_count = len(filters.steps) if window.bin_level >= 0 else 0
+    control_count = len(filters.steps) if extent.bin_level >= 0 else 0
     # The limits of the filters' part of the prediction: in any row, and in one that may pass all filters.
     low = high = match_low = match_high = coefficients[1] if control_count else 0.0
     low_gap = high_gap = np.inf  # From `low` and `high` to the limits in a row that fails some filter.
@@ -73,7 +73,7 @@ def _record_max_errors(filters: Filters, window: Any, coefficients: np.ndarray, 
             if filters.columns[index].range_count:
                 low_gap = high_gap = 0.0
             continue
-        steps, feature = filters.steps[index, window.bin_level], FIRST_FILTER_FEATURE + 2 * index
+        steps, feature = filters.steps[index, extent.bin_level], FIRST_FILTER_FEATURE + 2 * index
         passing_low = failing_low = np.inf
         passing_high = failing_high = -np.inf
         for step in range(steps.count):
@@ -92,9 +92,9 @@ def _record_max_errors(filters: Filters, window: Any, coefficients: np.ndarray, 
         low_gap, high_gap = min(low_gap, failing_low - own_low), min(high_gap, own_high - failing_high)
     match_below, match_above = maximums[MATCH, 0], maximums[MATCH, 1]
     mismatch_below, mismatch_above, state = maximums[MISMATCH, 0], maximums[MISMATCH, 1], np.uint64(0)
-    while window.times[state] < window.scan_end:
-        is_inside, coarse = window.states[state, 0], window.states[state, 2]
-        base, state = coefficients[0] * window.states[state, 1], state + np.uint64(1)
+    while extent.times[state] < extent.scan_end:
+        is_inside, coarse = extent.states[state, 0], extent.states[state, 2]
+        base, state = coefficients[0] * extent.states[state, 1], state + np.uint64(1)
         if is_inside:
             match_below = max(match_below, base + coarse * match_high - 1)
             match_above = max(match_above, 1 - base - coarse * match_low)
@@ -173,7 +173,7 @@ def _is_plain(sample: ScannedSample, vector: Any) -> bool:
 @compile_helper
 def _add_vectors(
     columns: tuple[ScannedSample, Filters, ValueColumn],
-    window: Any,
+    extent: Any,
     read: Any,
     predictor: Predictor,
     vectors: np.ndarray,
@@ -183,15 +183,15 @@ def _add_vectors(
 ) -> None:
     """Add the `vectors` of `read`, of which `index` is the first."""
     (sample, filters, _), cell = columns, np.uint64(read.cell)
-    control_count, coefficients = len(filters.steps) if window.bin_level >= 0 else 0, predictor.coefficients[cell]
+    control_count, coefficients = len(filters.steps) if extent.bin_level >= 0 else 0, predictor.coefficients[cell]
     first_height = coefficients[1] if control_count else 0.0
     for control in range(control_count):
-        feature, steps = np.uint64(FIRST_FILTER_FEATURE + 2 * control), filters.steps[control, window.bin_level]
+        feature, steps = np.uint64(FIRST_FILTER_FEATURE + 2 * control), filters.steps[control, extent.bin_level]
         pair = coefficients[feature], coefficients[feature + np.uint64(1)]
         first_height += fill_staircase(steps, pair, staircases + control * STAIRCASE_BYTES)
     staircases_end, substitutes = staircases + control_count * STAIRCASE_BYTES, predictor.substitutes[cell]
     prediction = _Prediction(
-        coefficients[0], first_height, staircases, staircases_end, window.has_sums != 0, substitutes
+        coefficients[0], first_height, staircases, staircases_end, extent.has_sums != 0, substitutes
     )
     main_scale, zeros, zero = 1 / (FRACTIONS[np.uint64(read.level)] - read.pilot_threshold), broadcast(0.0), np.int64(0)
     sums = zeros, zeros, zeros, zeros, zeros, zeros, zeros, zero, zero, zero
@@ -201,13 +201,13 @@ def _add_vectors(
         if not _is_plain(sample, vector) or vector.state == MIXED:
             location = locate_vector(sample, vectors, index)
             sums = _add_vector(
-                columns, prediction, location, read_times(sample, window, vector, location), weighting, sums
+                columns, prediction, location, read_times(sample, extent, vector, location), weighting, sums
             )
             index += 1
             continue
         # Most vectors are whole, copied and in one state, which takes a third fewer instructions.
         state, stop = vector.state, read.stop_vector if is_main else read.main_vector
-        fields = window.states[np.uint64(state)]
+        fields = extent.states[np.uint64(state)]
         times = broadcast(True), unpack_mask(ALL_LANES * (fields[0] > 0)), broadcast(fields[1]), broadcast(fields[2])
         while (
             index < stop and vectors[np.uint64(index)].state == state and _is_plain(sample, vectors[np.uint64(index)])
@@ -227,7 +227,7 @@ def _add_vectors(
 def _scan_source(
     table: SourceTable,
     source_index: int,
-    windows: np.ndarray,
+    extents: np.ndarray,
     plan: ReadPlan,
     predictor: Predictor,
     residuals: np.ndarray,
@@ -239,22 +239,22 @@ def _scan_source(
         following = reads[np.uint64(min(index + PREFETCH_ITEM_COUNT, len(reads) - 1))]
         prefetch_item(residuals, following.cell)
         prefetch_item(predictor.coefficients, following.cell * predictor.coefficients.shape[1])
-        for offset in windows[np.uint64(following.window)].extreme_offsets:
+        for offset in extents[np.uint64(following.extent)].extreme_offsets:
             prefetch_item(grid_values, offset + following.stratum)
-        window, sums = windows[np.uint64(read.window)], residuals[np.uint64(read.cell)]
+        extent, sums = extents[np.uint64(read.extent)], residuals[np.uint64(read.cell)]
         if start < read.stop_vector:
-            _add_vectors((sample, filters, value), window, read, predictor, vectors, start, staircases, sums)
+            _add_vectors((sample, filters, value), extent, read, predictor, vectors, start, staircases, sums)
         coefficients, start = predictor.coefficients[np.uint64(read.cell)], read.stop_vector
         if read.level:
-            scale, kind = 1 / (FRACTIONS[np.uint64(read.level)] - read.pilot_threshold), np.uint64(1 - window.has_sums)
-            _record_max_weights(value, window, grid_values, read.stratum, scale, sums.max_weighted[kind])
-            _record_max_errors(filters, window, coefficients, sums.max_errors[kind])
+            scale, kind = 1 / (FRACTIONS[np.uint64(read.level)] - read.pilot_threshold), np.uint64(1 - extent.has_sums)
+            _record_max_weights(value, extent, grid_values, read.stratum, scale, sums.max_weighted[kind])
+            _record_max_errors(filters, extent, coefficients, sums.max_errors[kind])
 
 
 @compile_hot_kernel
 def scan_residuals(
-    table: SourceTable, windows: np.ndarray, plan: ReadPlan, predictor: Predictor, residuals: np.ndarray
+    table: SourceTable, extents: np.ndarray, plan: ReadPlan, predictor: Predictor, residuals: np.ndarray
 ) -> None:
     """Add the rows of `plan` to `residuals[cell]`."""
     for index in range(len(table.sources)):
-        _scan_source(table, index, windows, plan, predictor, residuals)
+        _scan_source(table, index, extents, plan, predictor, residuals)

@@ -33,7 +33,7 @@ from draftmark.model.estimation.residuals import scan_residuals
 from draftmark.model.estimation.shrinkage import choose_estimates
 from draftmark.model.estimation.source_table import SOURCE, SourceTable, get_set
 from draftmark.model.estimation.spans import ReadPlan, fill_read_rows, plan_reads
-from draftmark.model.estimation.time_windows import MAX_PIECE_COUNT, WINDOW, TimeRanges
+from draftmark.model.estimation.time_extents import EXTENT, MAX_SUBRANGE_COUNT, TimeRanges
 from draftmark.model.estimation.unread_cells import (
     CellResults,
     finish_unread_cells,
@@ -64,8 +64,8 @@ def create_slices(sources: np.ndarray, range_count: int) -> Slices:
     for source in sources:
         tier_count, stratum_count = tier_count + get_set(source).tiers[1], stratum_count + source.stratum_count
     return Slices(
-        np.empty(tier_count * range_count * MAX_PIECE_COUNT, WINDOW),
-        np.empty(stratum_count * range_count * MAX_PIECE_COUNT, SLICE),
+        np.empty(tier_count * range_count * MAX_SUBRANGE_COUNT, EXTENT),
+        np.empty(stratum_count * range_count * MAX_SUBRANGE_COUNT, SLICE),
         np.zeros(len(sources) + 1, np.int64),
     )
 
@@ -80,12 +80,12 @@ def _select_sources(table: SourceTable, is_complete: bool) -> SourceTable:
 
 
 @compile_kernel
-def _announce_reads(table: SourceTable, windows: np.ndarray, plan: ReadPlan, callback_id: int) -> bool:
+def _announce_reads(table: SourceTable, extents: np.ndarray, plan: ReadPlan, callback_id: int) -> bool:
     """Call back for each computed source and before a long scan. Return False as soon as the callback does."""
     for index, source in enumerate(table.sources):
         if source.is_computed:
             rows = np.empty(LANE_COUNT * (plan.starts[index + 1, 2] - plan.starts[index, 2]), np.int64)
-            rows = rows[: fill_read_rows(table, windows, plan, index, rows)]
+            rows = rows[: fill_read_rows(table, extents, plan, index, rows)]
             if not call_python(callback_id, source.synopsis_index, rows):
                 return False
     return len(plan.vectors) <= _MAX_UNCHECKED_VECTOR_COUNT or call_python(callback_id, 0, plan.starts[0, :0])
@@ -166,10 +166,10 @@ def run_rounds(
         keep_active_cells(np.arange(cell_count), cells, feature_totals, levels.copy(), table, unresolved)
         predictor = _create_predictor(feature_count, np.full(cell_count, NO_PILOT))
         plan = plan_reads(table, unresolved, predictor.pilot_levels, levels)
-        if not _announce_reads(table, unresolved.windows, plan, callback_id):
+        if not _announce_reads(table, unresolved.extents, plan, callback_id):
             return INTERRUPTED
         residuals = np.zeros(cell_count, RESIDUALS)
-        scan_residuals(table, unresolved.windows, plan, predictor, residuals)
+        scan_residuals(table, unresolved.extents, plan, predictor, residuals)
         _resolve_cells(cells, residuals)
 
     table = _select_sources(all_sources, false)
@@ -193,9 +193,9 @@ def run_rounds(
     piloted_cells, product_indices, products = create_products(table, cells, has_value, predictor)
     if len(piloted_cells):
         plan = plan_reads(table, unresolved, predictor.pilot_levels, levels[:0])
-        if not _announce_reads(table, unresolved.windows, plan, callback_id):
+        if not _announce_reads(table, unresolved.extents, plan, callback_id):
             return INTERRUPTED
-        scan_pilots(table, unresolved.windows, plan, inverse_scales, product_indices, products)
+        scan_pilots(table, unresolved.extents, plan, inverse_scales, product_indices, products)
         fit_predictor(cells, products, piloted_cells, predictor)
 
     residuals, intervals = np.zeros(len(cells), RESIDUALS), np.zeros((len(cells), MEAN + 1, VARIANCE + 1))
@@ -203,9 +203,9 @@ def run_rounds(
     for remaining_count in range(_MAX_ROUND_COUNT - 1, -1, -1):
         _copy_scattered_sums(unpredicted[1], indices[: len(unpredicted[1])], residuals)
         plan = plan_reads(table, unresolved, predictor.pilot_levels, levels)
-        if not _announce_reads(table, unresolved.windows, plan, callback_id):
+        if not _announce_reads(table, unresolved.extents, plan, callback_id):
             return INTERRUPTED
-        scan_residuals(table, unresolved.windows, plan, predictor, residuals)
+        scan_residuals(table, unresolved.extents, plan, predictor, residuals)
         read_row_count += bound_cells(
             cells, feature_totals, predictor, residuals, indices, levels, quantile, has_value, intervals
         )

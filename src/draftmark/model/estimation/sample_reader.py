@@ -196,22 +196,22 @@ def fill_staircase(steps: Any, coefficients: tuple[float, float], staircase: int
 
 @compile_helper
 def read_times(
-    sample: ScannedSample, window: Any, vector: Any, location: Location
+    sample: ScannedSample, extent: Any, vector: Any, location: Location
 ) -> tuple[Mask, Mask, Vector, Vector]:
-    """Return the rows in the window's scan, those in its range, and the two time features."""
-    states, is_read, address = window.states, unpack_mask(vector.lanes), np.int64(sample.ranks.ctypes.data)
+    """Return the rows in the extent's scan, those in its range, and the two time features."""
+    states, is_read, address = extent.states, unpack_mask(vector.lanes), np.int64(sample.ranks.ctypes.data)
     if vector.state != MIXED:
         state = np.uint64(vector.state)
         is_inside = unpack_mask(vector.lanes if states[state, 0] > 0 else 0)
         return is_read, is_inside, broadcast(states[state, 1]), broadcast(states[state, 2])
-    ranks, end_rank = _load_codes(address, np.int64(4), location), window.ranks[np.uint64(window.state_count)]
-    is_read &= (ranks >= window.ranks[0]) & (ranks < end_rank)
+    ranks, end_rank = _load_codes(address, np.int64(4), location), extent.ranks[np.uint64(extent.state_count)]
+    is_read &= (ranks >= extent.ranks[0]) & (ranks < end_rank)
     fine_shares, coarse_shares, state = broadcast(states[0, 1]), broadcast(states[0, 2]), np.uint64(1)
-    while window.ranks[state] < end_rank:
-        is_later = ranks >= window.ranks[state]
+    while extent.ranks[state] < end_rank:
+        is_later = ranks >= extent.ranks[state]
         fine_shares = select(is_later, states[state, 1], fine_shares)
         coarse_shares, state = select(is_later, states[state, 2], coarse_shares), state + np.uint64(1)
-    return is_read, is_read & (ranks >= window.start_rank) & (ranks < window.end_rank), fine_shares, coarse_shares
+    return is_read, is_read & (ranks >= extent.start_rank) & (ranks < extent.end_rank), fine_shares, coarse_shares
 
 
 @compile_helper

@@ -35,7 +35,7 @@ from draftmark.model.estimation.spans import (
 )
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import SynopsisView
-from draftmark.model.estimation.time_windows import count_rows_before
+from draftmark.model.estimation.time_extents import count_rows_before
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE
 from draftmark.model.vectors import LANE_COUNT, broadcast, pack_mask, unpack_mask

@@ -25,7 +25,7 @@ VECTOR = np.dtype(
     [
         ("position", np.uint32),  # A multiple of LANE_COUNT.
         ("lanes", np.uint16),  # A bit for each row that is in the run.
-        ("state", np.int16),  # The state of the window that has all those rows, or MIXED.
+        ("state", np.int16),  # The state of the extent that has all those rows, or MIXED.
     ]
 )
 # What a scan reads of one slice. Given the pilot's threshold p, another row of inverse size r is in the sample of
@@ -34,7 +34,7 @@ READ = np.dtype(
     [
         ("cell", np.int32),
         ("stratum", np.int32),
-        ("window", np.int32),
+        ("extent", np.int32),
         ("level", np.int32),  # That of c.
         ("main_vector", np.int32),  # The first one after the pilot.
         ("stop_vector", np.int32),  # The first one of the next slice.
@@ -139,12 +139,12 @@ def fill_uniform_vectors(start: int, stop: int, vectors: np.ndarray) -> None:
 
 
 @compile_helper
-def _fill_vectors(sample: ScannedSample, window: Any, start: int, stop: int, vectors: np.ndarray) -> None:
+def _fill_vectors(sample: ScannedSample, extent: Any, start: int, stop: int, vectors: np.ndarray) -> None:
     """Describe the `vectors` of the nonempty span [`start`, `stop`)."""
-    first, count, ranks, index = start // LANE_COUNT, len(vectors), window.ranks, 0
+    first, count, ranks, index = start // LANE_COUNT, len(vectors), extent.ranks, 0
     is_uniform = ranks[0] == 0 and ranks[1] == len(sample.times)
     if stop - start >= _MIN_DIVIDED_ROW_COUNT and not is_uniform:
-        for state in range(window.state_count):
+        for state in range(extent.state_count):
             _write_vectors(first, index, index + 1, MIXED, vectors)
             last_index = _find_vector(sample, first + 1, count - 1, ranks[state + 1]) - first - 1
             _write_vectors(first, index + 1, last_index, state, vectors)
@@ -170,7 +170,7 @@ def _prefetch_runs(sample: ScannedSample, slices: np.ndarray, index: int) -> Non
 @compile_helper
 def _list_spans(
     sample: ScannedSample,
-    windows: np.ndarray,
+    extents: np.ndarray,
     slices: np.ndarray,
     pilot_levels: np.ndarray,
     levels: np.ndarray,
@@ -178,12 +178,12 @@ def _list_spans(
     spans: np.ndarray,
     counts: np.ndarray,
 ) -> None:
-    """Raise the `counts` of `reads`, of `spans` [span, (start, stop, window, first vector)] and of vectors."""
+    """Raise the `counts` of `reads`, of `spans` [span, (start, stop, extent, first vector)] and of vectors."""
     read_count, span_count, vector_count = counts[0], counts[1], counts[2]
     first_runs, run_levels = sample.runs.first_runs, sample.runs.levels
     for index, record in enumerate(slices):
         _prefetch_runs(sample, slices, index)
-        cell, window, stratum = np.uint64(record.cell), windows[np.uint64(record.window)], np.int64(record.stratum)
+        cell, extent, stratum = np.uint64(record.cell), extents[np.uint64(record.extent)], np.int64(record.stratum)
         main_run = first_run = first_runs[np.uint64(stratum)]
         while (
             main_run + 1 < first_runs[np.uint64(stratum + 1)] and run_levels[np.uint64(main_run)] >= pilot_levels[cell]
@@ -193,14 +193,14 @@ def _list_spans(
         if last_run < first_run:
             continue
         read, read_count = reads[np.uint64(read_count)], read_count + 1
-        read.cell, read.stratum, read.window, read.level = cell, stratum, record.window, run_levels[np.uint64(last_run)]
+        read.cell, read.stratum, read.extent, read.level = cell, stratum, record.extent, run_levels[np.uint64(last_run)]
         read.pilot_threshold = FRACTIONS[run_levels[np.uint64(main_run - 1)]] if main_run > first_run else 0.0
         for run in range(first_run, last_run + 1):
             if run <= main_run:
                 read.main_vector = vector_count
-            start, stop = _find_span(sample, run, window.ranks[0], window.ranks[np.uint64(window.state_count)])
+            start, stop = _find_span(sample, run, extent.ranks[0], extent.ranks[np.uint64(extent.state_count)])
             span = spans[np.uint64(span_count)]
-            span[0], span[1], span[2], span[3] = start, stop, record.window, vector_count
+            span[0], span[1], span[2], span[3] = start, stop, record.extent, vector_count
             span_count += start < stop
             vector_count += (start < stop) * count_vectors(start, stop)
         read.stop_vector = vector_count
@@ -227,37 +227,37 @@ def _select_slices(
 @compile_kernel
 def plan_reads(table: SourceTable, unresolved: Slices, pilot_levels: np.ndarray, levels: np.ndarray) -> ReadPlan:
     """List the smallest sample of each slice that includes the one of `levels[cell]`, or without `levels` its pilot."""
-    windows, starts = unresolved.windows, np.zeros((len(table.sources) + 1, 3), np.int64)
+    extents, starts = unresolved.extents, np.zeros((len(table.sources) + 1, 3), np.int64)
     slices, first_slices = np.empty(unresolved.starts[-1], SLICE), np.zeros(len(starts), np.int64)
     own_levels, skipped_level = (levels, SKIPPED) if len(levels) else (pilot_levels, NO_PILOT)
-    run_count = _select_slices(table, unresolved, own_levels, skipped_level, Slices(windows, slices, first_slices))
+    run_count = _select_slices(table, unresolved, own_levels, skipped_level, Slices(extents, slices, first_slices))
     reads, spans = np.empty(first_slices[-1], READ), np.empty((run_count, 4), np.uint32)
     for index, source in enumerate(table.sources):
         own_slices, counts = slices[first_slices[index] : first_slices[index + 1]], starts[index + 1]
         counts[0], counts[1], counts[2] = starts[index, 0], starts[index, 1], starts[index, 2]
-        _list_spans(get_sample(source), windows, own_slices, pilot_levels, levels, reads, spans, counts)
+        _list_spans(get_sample(source), extents, own_slices, pilot_levels, levels, reads, spans, counts)
     vectors = np.empty(starts[-1, 2] + LANE_COUNT, VECTOR)[: starts[-1, 2]]
     for index, source in enumerate(table.sources):
         own_spans = spans[starts[index, 1] : starts[index + 1, 1]]
-        _fill_all_vectors(get_sample(source), windows, own_spans, vectors[: starts[index + 1, 2]])
+        _fill_all_vectors(get_sample(source), extents, own_spans, vectors[: starts[index + 1, 2]])
     return ReadPlan(reads, vectors, starts)
 
 
 @compile_helper
-def _fill_all_vectors(sample: ScannedSample, windows: np.ndarray, spans: np.ndarray, vectors: np.ndarray) -> None:
+def _fill_all_vectors(sample: ScannedSample, extents: np.ndarray, spans: np.ndarray, vectors: np.ndarray) -> None:
     for index in range(len(spans)):
         span, stop_vector = spans[index], spans[index + 1, 3] if index + 1 < len(spans) else len(vectors)
-        _fill_vectors(sample, windows[span[2]], np.int64(span[0]), np.int64(span[1]), vectors[span[3] : stop_vector])
+        _fill_vectors(sample, extents[span[2]], np.int64(span[0]), np.int64(span[1]), vectors[span[3] : stop_vector])
 
 
 @compile_hot_kernel
-def fill_read_rows(table: SourceTable, windows: np.ndarray, plan: ReadPlan, index: int, indices: np.ndarray) -> int:
+def fill_read_rows(table: SourceTable, extents: np.ndarray, plan: ReadPlan, index: int, indices: np.ndarray) -> int:
     """List the `indices` in `SampleRows` of the rows that matter to a scan of the source `index`, and count them."""
     sample, (reads, vectors, first) = get_sample(table.sources[index]), get_source_reads(plan, index)
     count = 0
     for read in reads:
-        window = windows[read.window]
-        start_rank, end_rank = window.ranks[0], window.ranks[window.state_count]
+        extent = extents[read.extent]
+        start_rank, end_rank = extent.ranks[0], extent.ranks[extent.state_count]
         for vector in vectors[first : read.stop_vector]:
             for lane in range(LANE_COUNT):
                 indices[count] = row = get_row_index(sample, vector.position + lane)

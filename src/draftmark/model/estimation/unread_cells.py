@@ -19,7 +19,7 @@ from draftmark.model.estimation.intervals import (
     compute_substitutes,
 )
 from draftmark.model.estimation.source_table import SourceTable, get_sample
-from draftmark.model.estimation.time_windows import rank_windows
+from draftmark.model.estimation.time_extents import rank_extents
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
@@ -108,7 +108,7 @@ def keep_active_cells(
 ) -> None:
     """Move the cells `indices` to the front of `cells` and of their `feature_totals`, which it completes.
 
-    Keep only the slices of the cells that `levels` do not skip, and rank their windows. It overwrites `levels`.
+    Keep only the slices of the cells that `levels` do not skip, and rank their extents. It overwrites `levels`.
     """
     for position, index in enumerate(indices):
         prefetch_item(cells, indices[min(position + PREFETCH_ITEM_COUNT, len(indices) - 1)])
@@ -122,14 +122,14 @@ def keep_active_cells(
         if position < index:
             cells[position] = cell
         levels[index] = position if levels[index] != SKIPPED else SKIPPED
-    (windows, slices, starts), start, count = unresolved, 0, 0
+    (extents, slices, starts), start, count = unresolved, 0, 0
     for source in range(1, len(starts)):
         for record in slices[start : starts[source]]:
             position, kept = levels[np.uint32(record.cell)], slices[np.uint64(count)]
-            kept.cell, kept.stratum, kept.window = position, record.stratum, record.window
+            kept.cell, kept.stratum, kept.extent = position, record.stratum, record.extent
             count += position != SKIPPED
         start, starts[source] = starts[source], count
-        rank_windows(get_sample(table.sources[source - 1]).times, slices[starts[source - 1] : count], windows)
+        rank_extents(get_sample(table.sources[source - 1]).times, slices[starts[source - 1] : count], extents)
 
 
 @compile_hot_kernel

@@ -1,4 +1,4 @@
-"""How a range of time relates to the buckets of a tier's grids."""
+"""Extents: how a range of time relates to the buckets of a tier's grids."""
 
 from typing import Any, NamedTuple
 
@@ -13,7 +13,7 @@ _MIN_CONTROL_SHARE = 0.15
 
 # The touched buckets of a grid are three parts: a cut first bucket, the inner ones, and a cut last bucket.
 INNER = 1
-MAX_PIECE_COUNT = 3
+MAX_SUBRANGE_COUNT = 3
 _MAX_STATE_COUNT = 10
 _PARTS = np.dtype(
     [
@@ -23,7 +23,7 @@ _PARTS = np.dtype(
         ("control_shares", np.float64, 3),  # The same, or 0 for a part that is not a control.
     ]
 )
-WINDOW = np.dtype(
+EXTENT = np.dtype(
     [
         ("start", np.int64),
         ("end", np.int64),
@@ -64,27 +64,27 @@ def count_rows_before(profile: tuple[np.ndarray, np.ndarray], time: int) -> floa
 
 
 @compile_helper
-def _fill_parts(edges: np.ndarray, profile: Any, low_limit: int, high_limit: int, window: Any, parts: Any) -> None:
-    first = int(np.searchsorted(edges[:, 1], window.start, "right"))
-    stop = int(np.searchsorted(edges[:, 0], window.end))
-    inner_first = first + (first < stop and (edges[first, 0] < window.start or edges[first, 1] > window.end))
-    inner_stop = stop - (inner_first < stop and edges[stop - 1, 1] > window.end)
+def _fill_parts(edges: np.ndarray, profile: Any, low_limit: int, high_limit: int, extent: Any, parts: Any) -> None:
+    first = int(np.searchsorted(edges[:, 1], extent.start, "right"))
+    stop = int(np.searchsorted(edges[:, 0], extent.end))
+    inner_first = first + (first < stop and (edges[first, 0] < extent.start or edges[first, 1] > extent.end))
+    inner_stop = stop - (inner_first < stop and edges[stop - 1, 1] > extent.end)
     for index, bucket in enumerate((first, inner_first, inner_stop, stop)):
         parts.buckets[index] = bucket
         parts.times[index] = (
-            window.start if first == stop else edges[bucket, 0] if bucket < stop else edges[stop - 1, 1]
+            extent.start if first == stop else edges[bucket, 0] if bucket < stop else edges[stop - 1, 1]
         )
     for part in range(3):
         share = control_share = np.float64(part == INNER)
         if part != INNER and parts.buckets[part] < parts.buckets[part + 1]:
             start, end = edges[parts.buckets[part], 0], edges[parts.buckets[part], 1]
-            inside = count_rows_before(profile, min(end, window.end)) - count_rows_before(
-                profile, max(start, window.start)
+            inside = count_rows_before(profile, min(end, extent.end)) - count_rows_before(
+                profile, max(start, extent.start)
             )
             share = inside / max(count_rows_before(profile, end) - count_rows_before(profile, start), 1e-9)
             if share >= _MIN_CONTROL_SHARE and low_limit <= start and end <= high_limit:
                 control_share = share
-                window.scan_start, window.scan_end = min(window.scan_start, start), max(window.scan_end, end)
+                extent.scan_start, extent.scan_end = min(extent.scan_start, start), max(extent.scan_end, end)
         parts.shares[part], parts.control_shares[part] = share, control_share
 
 
@@ -95,30 +95,30 @@ def _get_control_share(parts: Any, time: int) -> float:
 
 
 @compile_helper
-def _list_states(window: Any) -> None:
-    totals, bins, has_bins = window.parts[TOTALS], window.parts[BINS], window.bin_level >= 0
-    time, count = window.scan_start, 0
-    while time < window.scan_end:
-        is_inside, state = window.start <= time < window.end, window.states[count]
+def _list_states(extent: Any) -> None:
+    totals, bins, has_bins = extent.parts[TOTALS], extent.parts[BINS], extent.bin_level >= 0
+    time, count = extent.scan_start, 0
+    while time < extent.scan_end:
+        is_inside, state = extent.start <= time < extent.end, extent.states[count]
         state[0], state[1] = is_inside, _get_control_share(totals, time)
-        state[2], window.times[count] = _get_control_share(bins, time) if has_bins else 0.0, time
+        state[2], extent.times[count] = _get_control_share(bins, time) if has_bins else 0.0, time
         # No row in the range lies beyond the touched buckets.
         count += totals.times[0] <= time < totals.times[3] or not is_inside
-        next_time = window.scan_end
+        next_time = extent.scan_end
         for index in range(10 if has_bins else 6):
             edge = (
-                (window.start, window.end)[index]
+                (extent.start, extent.end)[index]
                 if index < 2
-                else window.parts[(index - 2) >> 2].times[(index - 2) & 3]
+                else extent.parts[(index - 2) >> 2].times[(index - 2) & 3]
             )
             next_time = edge if time < edge < next_time else next_time
         time = next_time
-    window.state_count, window.times[count] = count, window.scan_end
+    extent.state_count, extent.times[count] = count, extent.scan_end
 
 
 @compile_helper
 def divide_range(bucket_edges: np.ndarray, tier: Any, start: int, end: int) -> tuple[int, int, int, int]:
-    """Return the edges of MAX_PIECE_COUNT pieces, of which the second has the whole buckets of the totals."""
+    """Return the edges of MAX_SUBRANGE_COUNT subranges, of which the second has the whole buckets of the totals."""
     grid = tier.grids[TOTALS]
     edges = bucket_edges[grid.first_bucket : grid.first_bucket + grid.bucket_count]
     first, stop = np.searchsorted(edges[:, 0], start), np.searchsorted(edges[:, 1], end, "right")
@@ -126,46 +126,46 @@ def divide_range(bucket_edges: np.ndarray, tier: Any, start: int, end: int) -> t
 
 
 @compile_helper
-def fill_window(
+def fill_extent(
     bucket_edges: np.ndarray,
     profile: Any,
     tier: Any,
     ranges: TimeRanges,
     index: int,
-    piece: tuple[int, int],
-    window: Any,
+    subrange: tuple[int, int],
+    extent: Any,
 ) -> bool:
-    """Return whether the `piece` of the range `index` touches a bucket. The caller has set `window.bin_level`.
+    """Return whether the `subrange` of the range `index` touches a bucket. The caller has set `extent.bin_level`.
 
-    The windows of one group share no row, since the residuals of a row that was read twice would not be independent.
+    The extents of one group share no row, since the residuals of a row that was read twice would not be independent.
     """
     edges, groups = ranges.edges, ranges.groups
-    window.start = window.scan_start = max(piece[0], MIN_ORDINAL + 1)
-    window.end = window.scan_end = piece[1]
+    extent.start = extent.scan_start = max(subrange[0], MIN_ORDINAL + 1)
+    extent.end = extent.scan_end = subrange[1]
     low_limit, high_limit = MIN_ORDINAL, MAX_ORDINAL
     if index > 0 and groups[index - 1] == groups[index]:
         low_limit = (edges[index - 1, 1] >> 1) + (edges[index, 0] >> 1) + (edges[index, 0] & 1)
     if index + 1 < len(groups) and groups[index + 1] == groups[index]:
         high_limit = (edges[index, 1] >> 1) + (edges[index + 1, 0] >> 1) + (edges[index + 1, 0] & 1)
-    for kind in range(BINS + 1 if window.bin_level >= 0 else BINS):
+    for kind in range(BINS + 1 if extent.bin_level >= 0 else BINS):
         grid = tier.grids[kind]
         grid_edges = bucket_edges[grid.first_bucket : grid.first_bucket + grid.bucket_count]
-        _fill_parts(grid_edges, profile, low_limit, high_limit, window, window.parts[kind])
-    _list_states(window)
-    return window.parts[TOTALS].buckets[0] < window.parts[TOTALS].buckets[3]
+        _fill_parts(grid_edges, profile, low_limit, high_limit, extent, extent.parts[kind])
+    _list_states(extent)
+    return extent.parts[TOTALS].buckets[0] < extent.parts[TOTALS].buckets[3]
 
 
 @compile_helper
-def rank_windows(times: np.ndarray, slices: np.ndarray, windows: np.ndarray) -> None:
-    """Set the ranks of the windows that `slices` use. `times` are the sample's, in ascending order."""
+def rank_extents(times: np.ndarray, slices: np.ndarray, extents: np.ndarray) -> None:
+    """Set the ranks of the extents that `slices` use. `times` are the sample's, in ascending order."""
     previous = -1
     for record in slices:
-        if record.window != previous:
-            window, previous = windows[record.window], record.window
-            window.start_rank, window.end_rank = len(times), 0
-            for index in range(window.state_count + 1):
-                window.ranks[index] = rank = np.searchsorted(times, window.times[index])
-                if index < window.state_count and window.states[index, 0]:
-                    window.start_rank = min(window.start_rank, rank)
-                if index and window.states[index - 1, 0]:
-                    window.end_rank = rank
+        if record.extent != previous:
+            extent, previous = extents[record.extent], record.extent
+            extent.start_rank, extent.end_rank = len(times), 0
+            for index in range(extent.state_count + 1):
+                extent.ranks[index] = rank = np.searchsorted(times, extent.times[index])
+                if index < extent.state_count and extent.states[index, 0]:
+                    extent.start_rank = min(extent.start_rank, rank)
+                if index and extent.states[index - 1, 0]:
+                    extent.end_rank = rank
