@@ -154,6 +154,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [Independent test: primary keys, small batches and the request path](independent-test-keys-and-requests.md)
 - [The independent test of the core](independent-test-of-the-core.md)
 - [Independent test of the fixes to SQL and the clients](independent-test-sql-0.5.0.md)
+- [Independent test of teams, sign-in and changing feeds, and the release checks of 0.5.0](independent-test-teams-and-sign-in.md)
 - [Independent test of the synopses](independent-test-synopses.md)
 - [Independent test of the synopses on a cluster](independent-test-synopsis-cluster.md)
 - [Independent tests of the fixes of wrong answers](independent-tests-of-answers.md)
