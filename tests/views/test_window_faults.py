@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from draftmark.controller import retention, training_policy
@@ -12,6 +13,8 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.coding.synopsis_format import decode_synopsis
 from draftmark.model.fitting import reports
 from draftmark.model.fitting.messages import decode_plan
+from draftmark.model.fitting.sampling import compute_size_codes
+from draftmark.model.synopsis.priorities import LEVELS_PER_OCTAVE
 from draftmark.node import hosted_replica, resumable_jobs
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
@@ -85,15 +88,20 @@ class ObservedTable:
         )
         return [model.rows.row_count for model in table.models]
 
-    async def read_sampled_costs(self):
+    async def _read_samples(self):
+        """Return the sample and the plan of each file."""
+
         async def read_file(file):
             return bytes(await FileDownload(self._cluster.context, file).fetch_content())
 
-        costs = []
+        samples = []
         for model in (await self._cluster.read_manifest()).tables[self.schema.table_id].models:
-            reference = model.plan and decode_plan(await read_file(model.plan)).reference
-            costs += decode_synopsis(await read_file(model.file), reference).sample.columns["cost"].to_pylist()
-        return costs
+            shared = model.plan and decode_plan(await read_file(model.plan))
+            samples.append((decode_synopsis(await read_file(model.file), shared and shared.reference).sample, shared))
+        return samples
+
+    async def read_sampled_costs(self):
+        return [cost for sample, _ in await self._read_samples() for cost in sample.columns["cost"].to_pylist()]
 
     async def check_rows(self, run_sql):
         """Compare the grids and the samples with the stored rows, each of which has a distinct cost."""
@@ -113,7 +121,12 @@ class ObservedTable:
         sampled_costs = await self.read_sampled_costs()
         stored_costs = (await run_sql("SELECT cost FROM events GROUP BY cost")).table[0].to_pylist()
         assert len(set(sampled_costs)) == len(sampled_costs) > 4000 and set(sampled_costs) <= set(stored_costs)
-        assert set(sorted(stored_costs)[-5:]) <= set(sampled_costs)  # Such outliers have a probability of 1.
+        costs, is_certain = np.sort(stored_costs), True  # Whether the inclusion probability is 1 in every file.
+        for sample, shared in await self._read_samples():
+            size_codes = compute_size_codes(costs[None], shared.plan.size_function.factors)
+            assert size_codes[-5] >= sample.level - LEVELS_PER_OCTAVE  # A probability of at least 1/2.
+            is_certain &= size_codes >= sample.level
+        assert set(costs[is_certain].tolist()) <= set(sampled_costs)
 
 
 def test_rows_are_binned_once_and_a_deletion_bins_only_its_own(tmp_path, monkeypatch):
