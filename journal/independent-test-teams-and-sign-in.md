@@ -26,7 +26,7 @@ These are limits, and lose no data:
 | Ownership | A second writer, by password, LDAP or token, could not alter, drop or replace another's table or view, also not through `CASCADE` or with the owner's user name in a token. |
 | `load --replace` | It kept nested views, a role's grant, prepared statements, a primary key, retention, and renamed and generated columns. A consumer of the old table stopped with an error. An export of 2M rows that spanned it was whole. |
 | The same under faults | Three readers on two gateways joined 2.3M rows during six replacements, a backup, and kills of two nodes and a gateway. All 512 answers had one whole version. |
-| Quotas | At 2 queries/s, 6 or 7 passed in 3 s, over HTTP on two gateways, `COPY`, plain rows and prepared statements. Members by password, LDAP and token shared one quota. No statement of the user raised it. `max_scan_cores` was only read. |
+| Quotas | At 2 queries/s, 6 or 7 passed in 3 s, over HTTP on two gateways, `COPY`, plain rows and prepared statements. Members by password, LDAP and token shared one quota. No statement of the user raised it. With `max_scan_cores = 0.3`, four loops of exact queries on two gateways took 0.37 cores of the nodes, against 3.1 without it. |
 | Query log | Each reader of a view saw its own entries, and a recreated user none. No password appeared, also from messages with several statements. It survived each kill. |
 | Sign-in | Expired, unsigned and foreign tokens, a retired key, and the names of the cluster's users were refused. A paused directory let no one in, while open sessions and local users continued. |
 | Backup, restore and rebuild | Nested roles, quotas, owners of all three kinds, replaced tables and a view of the log worked afterwards. |
