@@ -20,7 +20,8 @@ The stored rows get 80% of the miss rate. An average is a + (a − b) r, with r 
 two differences would lose the correlation of sum and count. A difference keeps the rounding of its terms, so 10¹⁸ corrected to 2 gets a wide interval.
 
 Hard limits alone would mark nearly every filtered group as possibly empty: the stored side proves only its sampled rows, and the
-replaced side is limited only by its touched bins. So existence also follows from twice the interval's distance, about five standard errors.
+replaced side is limited only by its touched bins. So existence at first also followed from about five standard errors, which was
+[a bug](bugs/keyed-group-from-statistics.md). "Proving a row" replaces that rule.
 
 The view's `tombstone_tick` is the tick through which the models omit replaced rows. A fold raises it through the successor that a
 `DELETE` uses. The two tables never switch atomically. Instead, a copy has three hidden columns, by which a query selects those whose original
@@ -51,6 +52,7 @@ rows in every segment whose times span it.
 
 ## CPU
 
+`benchmarks.sustained --feed` has replaced the tool of this section,
 `python -m benchmarks.primary_keys --nodes 3 --rows 7500000 --rate 187500`, which gives a shard the rate of 2M rows/s on 32. The nodes, the gateway and the
 producer shared three cores of a Sapphire Rapids host whose load was 30 to 45. The runs alternated.
 
@@ -105,7 +107,7 @@ CPU time of resolving ticks on one store, old and new alternately, on a loaded S
 
 In one run of a real node, each of twelve batches of 500,000 text keys was visible after 1.0 to 3.4 s, with no trend.
 
-**What remains.**
+**What remained.** The later sections fix the first and the last.
 
 - A tick with more keys than a segment has pages reads that whole index, at about 40 ns a stored row. So a bulk load is still quadratic, and at
   250M keys on a shard such a tick would take about 10 s. The fix is to merge the indexes of many segments in size tiers, with a Bloom filter for each page.
@@ -113,3 +115,65 @@ In one run of a real node, each of twelve batches of 500,000 text keys was visib
   segment already, and the cost is the number of segments. That needs the merged index too.
 - Scattered matches of text keys decompress all dictionary slices between the first and the last: 0.2 s for 100 corrections in a segment of 1M rows.
 - A shard reports a tick only after its lookups, so a slow one delays every table. Removing that needs a watermark for each table.
+
+## Proving a row
+
+A sampled row proves its group only if it has no copy, and the replaced table's models hold only a sample of the copies.
+
+| Option | Outcome |
+|---|---|
+| Hard limits alone | Sound, but a filter that no bin resolves proves nothing: a sample of 1% never outnumbers 4.5% of replaced rows. |
+| Asking the shards about a sampled row | `model` mode must work without them. |
+| **The same uniform number for a row and its copy** | Chosen. It comes from the sequence number, the shard and the table's random id. |
+
+A row that is read with weight w has u < 1/w. If the replaced sample's threshold is at least that, it would have the copy. The event time
+identifies it, since the sample has no sequence numbers: a table without distinct times gets only hard limits. The price is that `OPTIMIZE TABLE`
+draws the same numbers again. With independent numbers, the test finds an unmarked empty group. Without the search, it finds all 20 large groups marked.
+
+| Search, on three nodes with the standard mix | Share of estimation, by py-spy |
+|---|---|
+| All groups, at 1/32 of the budget and then at all of it | 43% |
+| Only the groups whose lower bound is over half of the estimate, 512 rows each at first | 8% |
+
+## Slow lookups
+
+A shard needs its lookups only to count the replaced table's rows. So it now reports that count as unknown after a timeout, and the view records
+the cut from which that table is uncounted. The keyed table is `behind`: inserts stop, so it catches up, and one delta then covers the whole range.
+A watermark for each table was not needed. A model without a file could not stand for the range, since every model has a verified row count.
+If a shard lags while the table is uncounted, the table stays `behind` until it returns.
+
+## Unordered keys
+
+The primary keeps (hash, tick) of all keys in a tree over hash prefixes, whose files have a Bloom filter. New keys then read no segment, and a
+repeated key reads only the segments of its tick. The index is built once lookups have searched four times the table's rows. One tree of bounded nodes was
+preferred to plain size tiers, whose merges would have to stream.
+
+| 200 ticks of 122,880 random keys on one store, one run each | µs a row in the first, fifth and last tenth | Longest tick, s |
+|---|---|---|
+| Integers, without the index | 0.32, 0.82, 1.59 | 0.22 |
+| With it | 0.50, 0.69, 0.83 | 1.77 |
+| Texts, with only the indexes of segments | 1.55, 2.24, 3.74 | 0.61 |
+| With it | 1.38, 0.92, 1.04 | 1.75 |
+
+Uniform hashes fill all nodes of a level in the same tick, so the longest tick grows with the table. The Bloom filters, of 2 bytes a key, are read
+whole until a tick has fewer keys than they have pages.
+
+## The one-host run
+
+The lead was wrong: unflushed blocks were a quarter of a lookup, and segments two thirds. A kernel that searches a row group's sorted times, a second read
+of only the losers' segments, and hashing only the selected texts of blocks together took a tick from 2.5 to 1.5 µs a row, on one store with 7M rows.
+The rest mostly copies the losers: corrections of any age touch every page of every column.
+
+`benchmarks.sustained --seed 42 --rate 400 --rows 1e7 --duration 40` on 32 vCPUs of AMD EPYC, with the queries in `model` mode, alternately:
+
+| Table | Rows/s | Node µs a row | Gateway ms a query | Failed queries of 16,000 | Slowest visibility, s |
+|---|---|---|---|---|---|
+| No key, 5740c32b | 1.99M, 2.00M | 4.8, 4.0 | 15.4, 13.3 | 0, 0 | 10.0, 7.9 |
+| No key, 152eab86 | 1.98M, 1.99M | 3.2, 3.8 | 12.4, 15.0 | 0, 0 | 7.0, 7.8 |
+| `--feed keyed`, 152eab86 | 1.61M, 1.55M | 6.0, 6.5 | 37.0, 36.7 | 3,066, 3,581 | 11.3, 16.9 |
+
+**The target is missed:** the ratios are 1.9 and 1.7. The keyed runs saturated the host, which inflates their CPU times, and their rows have two more columns.
+
+- The gateways took 15 cores. A query estimates two model sets, with hard limits and without the pruning of top groups. Three nodes on four cores gave 28 ms.
+- A delta has about three times the bytes a row. The likely causes are that every shard has every lane, and that corrections of any age fill every time bucket.
+- Lookups were about a fifth of a node's samples on three nodes, and merging and coding models a similar share.
