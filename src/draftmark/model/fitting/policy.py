@@ -22,7 +22,6 @@ from draftmark.model.synopsis.parts import Synopsis
 
 _MAX_OUTSIDE_SHARE = 0.1
 _MIN_GRID_VALUE_BYTES = 1.2
-_MAX_WINDOW_VALUE_COUNT = 14_000_000
 _MAX_WINDOW_COUNT = 48  # With more, consecutive windows share their buckets, and their sum has the values of one.
 
 
@@ -106,20 +105,17 @@ def choose_streaming_budget(
     """Return the budget of a plan for the rows that follow the table's first `row_count`."""
     growth = max(settings.plan_growth_factor - 1, window_row_count / row_count)
     window_count = min(growth * row_count / window_row_count, _MAX_WINDOW_COUNT)
-    affordable_count = schema.raw_row_bytes * min(
-        settings.grid_share * (growth * row_count / window_count) / settings.file_value_bytes,
-        settings.report_share * window_row_count / (reporter_count * settings.report_value_bytes),
+    value_count = min(
+        settings.grid_share * schema.raw_row_bytes * (growth * row_count / window_count) / settings.file_value_bytes,
+        settings.report_share
+        * schema.raw_row_bytes
+        * window_row_count
+        / (reporter_count * settings.report_value_bytes),
+        settings.max_value_count / window_count,
     )
-    value_count, base_count = min(affordable_count, settings.max_value_count / window_count), 0.0
-    if (
-        window_count == _MAX_WINDOW_COUNT
-    ):  # The base resolution's buckets are shared by many windows, so its sum is small.
-        base_count = max(min(affordable_count, _MAX_WINDOW_VALUE_COUNT) - value_count, 0.0)
     # Listing a pair for every reporter pays if each of them would otherwise name it at least once.
-    is_full, min_known_row_count = host_count <= settings.max_full_host_count, reporter_count / growth
-    return Budget(
-        value_count + base_count, growth, window_count, is_full, min_known_row_count, window_row_count, base_count
-    )
+    is_full = host_count <= settings.max_full_host_count
+    return Budget(value_count, growth, window_count, is_full, reporter_count / growth, window_row_count)
 
 
 def is_plan_expired(

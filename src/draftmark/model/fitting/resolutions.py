@@ -12,12 +12,8 @@ from draftmark.model.fitting.time_buckets import HOUR, MAX_WIDTH, WIDTHS, choose
 from draftmark.model.synopsis.parts import NO_BINS, StratumSet
 from draftmark.model.synopsis.structure import Structure
 
-BASE_BIN_LEVEL = LEVEL_BIN_COUNTS.index(12)
-
 _STEP_COUNT = 32
 _FIRST_STEP_SCALE = 2.0**-8
-_BASE_STEP = _STEP_COUNT  # It is not part of the chain.
-_BASE_BUCKET_COUNT, _BASE_TOTALS_BUCKET_COUNT = 12, 36
 _MIN_PAIR_SUMS_SCALE = 0.25
 _MIN_EXTREMES_SCALE = 8
 _MAX_LEARNED_SHARE = 0.1  # Of the budget, for the totals of learned sets.
@@ -39,9 +35,6 @@ class Budget(NamedTuple):
     has_all_extremes: bool = True
     min_known_row_count: float = 0  # A plan does not list smaller pairs.
     window_row_count: int = 0  # 0 for a settled table.
-    # The part of `value_count` that may give the base resolution to strata whose steps have fewer bins.
-    base_value_count: float = 0
-    min_base_width: int = 0  # Of the buckets of those bins.
 
 
 def count_strata(stratum_set: StratumSet) -> StratumCounts:
@@ -51,11 +44,7 @@ def count_strata(stratum_set: StratumSet) -> StratumCounts:
 
 
 class ResolutionLadder:
-    """A chain of resolutions, each at least as fine as the previous one, for scales that double.
-
-    In a huge table, even a small stratum has many rows, but few of them are sampled. A chain's low steps have too few
-    bins for that, so such strata get the *base resolution*, which has few buckets instead.
-    """
+    """A chain of resolutions, each at least as fine as the previous one, for scales that double."""
 
     def __init__(self, structure: Structure, moment_count: int, budget: Budget, settings: FittingSettings) -> None:
         self._structure, self._moment_count, self._budget, self._settings = structure, moment_count, budget, settings
@@ -65,18 +54,10 @@ class ResolutionLadder:
             for step in range(_STEP_COUNT - 2, -1, -1):
                 steps[step] = steps[step].intersect(steps[step + 1])
             self._steps[is_pair] = steps
-        self._base = Resolution(
-            choose_width(budget.duration, _BASE_TOTALS_BUCKET_COUNT),
-            max(choose_width(budget.duration, _BASE_BUCKET_COUNT), budget.min_base_width),
-            BASE_BIN_LEVEL,
-            has_sums=True,
-            has_extremes=True,
-        )
         self._learned_widths: dict[tuple[str, ...], int] = {}
 
     def get_steps(self, columns: tuple[str, ...]) -> list[Resolution]:
-        """Return the chain, and then the base resolution."""
-        steps, width = [*self._steps[len(columns) == 2], self._base], self._learned_widths.get(columns)
+        steps, width = self._steps[len(columns) == 2], self._learned_widths.get(columns)
         if width is None:
             return steps
         return [replace(each, totals_width=min(each.totals_width, width), has_sums=True) for each in steps]
@@ -119,15 +100,8 @@ class ResolutionLadder:
             entry_count += bin_count * (1 + window_duration / resolution.bins_width)
         return entry_count * (self._moment_count if resolution.has_sums else 1)
 
-    def _find_min_base_row_count(self, row_counts: list[np.ndarray]) -> float:
-        """Return the rows of the smallest of the strata of `row_counts` that can all have the base resolution."""
-        count = int(self._budget.base_value_count / self._count_values(self._base)) if self._structure.columns else 0
-        return np.sort(np.concatenate(row_counts))[::-1][:count].min(initial=np.inf)
-
-    def choose_steps(
-        self, sets: list[StratumCounts], group_columns: tuple[str, ...], max_levels: list[np.ndarray] | None = None
-    ) -> list[np.ndarray]:
-        """Return the step of each stratum. `max_levels` limit their bins. The first step is exempt from the budget."""
+    def choose_steps(self, sets: list[StratumCounts], group_columns: tuple[str, ...]) -> list[np.ndarray]:
+        """Return the step of each stratum. The first step is exempt from the budget."""
         settings, max_value_count = self._settings, self._budget.value_count - self._choose_learned_widths(sets)
         weights: dict[tuple[str, ...], float] = {(name,): settings.group_weight for name in group_columns}
         weights[()] = settings.table_weight
@@ -138,18 +112,8 @@ class ResolutionLadder:
             values = np.array([self._count_values(resolution) for resolution in self.get_steps(columns)])
             costs.append(values - values[0])
 
-        candidates = [
-            np.full(len(each.row_counts), len(each.columns) == 1) & (not max_levels or max_levels[i] >= BASE_BIN_LEVEL)
-            for i, each in enumerate(sets)
-        ]
-        min_row_count = self._find_min_base_row_count([s.row_counts[c] for s, c in zip(sets, candidates, strict=True)])
-        coarse_count = sum(each.bin_level < BASE_BIN_LEVEL for each in self._steps[False])
-
         def list_steps(shift: float) -> list[np.ndarray]:
-            all_steps = [np.clip(each + shift, 0, _STEP_COUNT - 1).astype(np.int64) for each in log_scales]
-            for steps, counts, is_candidate in zip(all_steps, sets, candidates, strict=True):
-                steps[is_candidate & (counts.row_counts >= min_row_count) & (steps < coarse_count)] = _BASE_STEP
-            return all_steps
+            return [np.clip(each + shift, 0, _STEP_COUNT - 1).astype(np.int64) for each in log_scales]
 
         low, high = -64.0, 16.0
         while high - low > 0.01:
@@ -158,14 +122,8 @@ class ResolutionLadder:
             low, high = (low, middle) if value_count > max_value_count else (middle, high)
         return list_steps(low)
 
-    def limit_steps(self, columns: tuple[str, ...], steps: np.ndarray, max_levels: np.ndarray) -> np.ndarray:
-        """Lower `steps` to the last ones with the bin levels `max_levels`, which keeps the number of tiers low."""
-        levels = [each.bin_level for each in self._steps[len(columns) == 2]]
-        max_steps = np.maximum(np.searchsorted(levels, max_levels, "right") - 1, 0)
-        return np.where(steps == _BASE_STEP, steps, np.minimum(steps, max_steps)) if columns else steps
-
     def create_set_plan(self, counts: StratumCounts, steps: np.ndarray) -> SetPlan:
-        """Return tiers in descending order of their steps, each with its strata in order of their codes."""
+        """Return tiers from the finest to the coarsest, each with its strata in order of their codes."""
         resolutions = self.get_steps(counts.columns)
         order = np.lexsort(counts.codes[::-1]) if counts.columns else np.arange(len(steps))
         steps = np.array([resolutions.index(resolution) for resolution in resolutions])[steps[order]]
