@@ -327,8 +327,8 @@ def test_rounds_grow_with_the_message_count(message_count, scale):
     assert pacer.is_round_full(1, scale * pacing.MAX_ROUND_BYTES)
 
 
-@pytest.mark.parametrize(("message_count", "delay_s", "full_mib"), [(8, 0.128, 8), (32, 0.5, 32), (5000, 1.0, 64)])
-def test_round_after_a_bulk_round_is_larger(message_count, delay_s, full_mib):
+@pytest.mark.parametrize(("message_count", "delay_s", "full_mib"), [(8, 0.128, 4), (32, 0.5, 16), (5000, 1.0, 64)])
+def test_round_after_a_bulk_round_waits_longer_but_is_no_larger(message_count, delay_s, full_mib):
     pacer = RoundPacer()
     pacer.observe_concurrency(8)
     pacer.record_round(start_s=0.0, chunk_count=2, size_bytes=pacing.MIN_BULK_ROUND_BYTES, message_count=message_count)

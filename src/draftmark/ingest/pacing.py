@@ -13,8 +13,8 @@ MAX_ROUND_BYTES = 16 << 20
 # journal/scale.md.
 _REFERENCE_MESSAGE_COUNT = 250
 _MAX_SCALE = 4
-# After a round of this size, all limits are higher: at such rates, messages are a third of the nodes' CPU time. See
-# journal/node-cpu.md.
+# After a round of this size, the next may wait longer: at such rates, messages are a third of the nodes' CPU time.
+# Its size limit stays, so that the rounds of producers without a rate limit overlap. See journal/node-cpu.md.
 MIN_BULK_ROUND_BYTES, BULK_FACTOR = 8 << 20, 2
 
 
@@ -38,8 +38,8 @@ class RoundPacer:
         self._expected_chunk_count = self._peak_batch_count if is_full else chunk_count
         self._peak_batch_count = 1
         factor = BULK_FACTOR if size_bytes >= MIN_BULK_ROUND_BYTES else 1
-        scale = min(max(message_count / _REFERENCE_MESSAGE_COUNT, factor), _MAX_SCALE)
+        scale = min(max(message_count / _REFERENCE_MESSAGE_COUNT, 1), _MAX_SCALE)
         self.max_round_bytes = int(scale * MAX_ROUND_BYTES)
-        self._full_round_bytes = min(factor * message_count * FULL_MESSAGE_BYTES, self.max_round_bytes)
-        self.delay_s = min(factor * message_count * DELAY_PER_MESSAGE_S, scale * MAX_DELAY_S)
+        self._full_round_bytes = min(message_count * FULL_MESSAGE_BYTES, self.max_round_bytes)
+        self.delay_s = min(factor * message_count * DELAY_PER_MESSAGE_S, max(scale, factor) * MAX_DELAY_S)
         self.deadline_s = start_s + self.delay_s
