@@ -95,3 +95,52 @@ The same load with all 130 nodes on one core, for 45 s, one run each. I expected
 
 The remaining handovers were of primaries whose followers were not slow. A fixed longer timeout for slow nodes was rejected, since a host that is merely
 busy would then fail over slowly. The real failover of a starved shard is later by the same margin, and a throttled node keeps its primaries 3.5 s longer.
+
+## Larger rounds
+
+These runs used four Intel cores of a shared host, 32 nodes, one gateway and batches of 65,536 rows on eight connections, like each gateway of the
+one-host run. A log entry costs its three event loops about 4 ms. No function has over 5% of that, so only fewer entries help. After a round of 8 MiB or more,
+the next may now wait 0.5 s instead of 0.25 s. Smaller rounds, and a single producer, wait no longer than before.
+
+| Alternately, three runs each | Event loops, µs a row | Nodes, µs a row | Acknowledged, p50 ms | Unpaced, million rows/s |
+|---|---|---|---|---|
+| Before, at 660,000 rows/s | 1.24, 1.17, 1.18 | 3.69, 3.45, 3.54 | 167, 150, 152 | 1.57, 1.69, 1.26 |
+| **Twice the delay** | 1.14, 0.84, 0.99 | 3.78, 2.91, 3.32 | 331, 260, 283 | 1.42, 1.29, 1.62 |
+| Before, at 560,000 rows/s | 1.76, 1.45, 1.39 | 4.70, 3.99, 3.91 | 197, 92, 168 | 1.67 (one run) |
+| Twice the delay and twice the bytes | 1.28, 1.08, 1.04 | 4.15, 3.66, 3.55 | 327, 315, 295 | 1.18 (one run) |
+
+**The trade is about 0.2 µs a row for 130 ms of an acknowledgement,** at rates of over 30 MB/s a gateway. With twice the bytes, eight unpaced connections fit in one
+round, and no longer overlap with the next. That variant (commit 841b1152) was dropped for this, although its one slow run is within the noise that the later ones showed.
+
+## Training on idle cores
+
+A plan of the one-host run reads every row, at 72 ns each, on ten threads beside the ten of a window. Their niceness counts only within a node's session.
+So the reports of every large job but a window of new rows now get as many slots as the host had idle cores, and at least two (`SpareCoreMeter`).
+
+Six nodes and three gateways on four cores, with four slots and a minimum of one, 200 queries/s, and `OPTIMIZE TABLE` on 20M rows. Training could take all cores here,
+and only a third of them by default, so this overstates the gain. It was not measured on 32 cores, nor was the longer duration of the jobs.
+
+| Alternately, ms | p99 before the job | p99 during it | p50 during it |
+|---|---|---|---|
+| Four slots | 129, 104, 90 | 196, 869, 261 | 21, 78, 28 |
+| Idle cores | 64, 123, 118 | 112, 121, 228 | 21, 25, 30 |
+
+Windows of new rows have no such limit. They need 1.3 of the cores on average, and while they wait, deltas make every query more expensive.
+
+## What remains
+
+Offline, with the one-host run's sizes (deltas of 4M rows from 12 reports, a window of 32M from 10), in ns a row:
+
+| | Reports | Their sum | The sample | The file |
+|---|---|---|---|---|
+| Delta | 379 | 82 | | 32 |
+| Window | 543 | 48 | 21 | 35 |
+
+In a cluster of eight nodes, kernels had 32% of the samples, the interpreter 24%, page faults 10% and NumPy 9%. The largest kernel, a window's additions, has 0.18 µs.
+
+| Tried or considered | Result |
+|---|---|
+| Huge pages for the heap (`glibc.malloc.hugetlb`) | A quarter of the page faults, but 4.14 against 4.22 µs side by side, and a node's peak was 21% higher. |
+| `MALLOC_TOP_PAD_` of 64 MiB | Half of the faults, 4.08 against 4.27 µs, and a peak that was 28% higher. Neither was adopted, since memory has a target too. |
+| Uncoded delta reports within a host | Not built. About 0.12 µs (computed), and nothing across hosts. |
+| A plan that samples its rows before it decodes them | Not built. Decoding is 29 of its 72 ns. |
