@@ -186,8 +186,9 @@ async def _require_drain_space(context: ProcessContext, node_id: str) -> None:
     if not topology.controller or not (controller := topology.nodes.get(topology.controller.node_id)):
         return
     report = (await survey_nodes(context, [controller])).reports[controller.node_id]
-    shards = [topology.shards[key] for key in report.unplaced_shard_ids if key in topology.shards] if report else []
-    if not (shards := [shard for shard in shards if node_id in shard.replicas]):
+    shards = [shard for shard in topology.shards.values() if node_id in shard.replicas]
+    # The controller's list omits the shards whose moves it has cancelled since, so it decides only whether to check.
+    if not report or {shard.shard_id for shard in shards}.isdisjoint(report.unplaced_shard_ids):
         return
     reports = (await survey_nodes(context)).reports  # Space may have been added since the controller's survey.
     space = SpaceBudget(topology.nodes, reports, {key: shard.replicas for key, shard in topology.shards.items()})
