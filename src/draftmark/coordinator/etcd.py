@@ -26,8 +26,9 @@ from draftmark.coordinator.base import (
     throttle_watch,
     validate_transaction,
 )
+from draftmark.coordinator.congestion import ReadBackoff
 from draftmark.coordinator.etcd_inspector import EtcdInspector
-from draftmark.coordinator.etcd_members import Member, MemberPool
+from draftmark.coordinator.etcd_members import REQUEST_TIMEOUT_S, Member, MemberPool
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.process.config import CoordinatorConfig
 
@@ -40,6 +41,7 @@ _RANGE_PATH = "/v3/kv/range"
 _READ_TIMEOUT_S = 5.0
 _READ_HEDGE_AFTER_S = 0.15
 _PREFIX_HEDGE_AFTER_S = 0.5
+_MAX_HEDGED_KEY_COUNT = 100
 _MAJORITY_TIMEOUT_S = 2.0
 _MAJORITY_HEDGE_AFTER_S = 0.01
 _LEADER_CONTACT_MAX_AGE_S = 0.1
@@ -123,6 +125,7 @@ class EtcdCoordinator:
         self._pool = MemberPool(config, random.randrange(len(config.endpoints)))
         self._inspector = EtcdInspector(self._pool, self._list_voter_ids)
         self._is_member_count_verified = False
+        self._backoff = ReadBackoff()
 
     def get_clock_gain_s(self) -> float:
         return sum(member.clock_gain_s for member in self._pool.members)
@@ -131,11 +134,25 @@ class EtcdCoordinator:
         return (await self._read_range({"key": _encode_key(key)}))[1].get_first_entry()
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
-        previous = Snapshot() if previous is None else previous
-        _, response = await self._read_range({**_encode_range(prefix), "min_mod_revision": previous.revision + 1})
+        if previous is None or not previous.revision:
+            response = await self._read_all_keys(prefix)
+            return Snapshot().apply_changes(response.get_entries(), response.header.revision)
+        request = {**_encode_range(prefix), "min_mod_revision": previous.revision + 1}
+        _, response = await self._read_range(request, _PREFIX_HEDGE_AFTER_S)
         snapshot = previous.apply_changes(response.get_entries(), response.header.revision)
         has_deleted_keys = len(snapshot) > response.count
-        return await self.read_prefix(prefix) if has_deleted_keys and previous.revision else snapshot
+        return await self.read_prefix(prefix) if has_deleted_keys else snapshot
+
+    async def _read_all_keys(self, prefix: str) -> _RangeResponse:
+        """Read many keys without a hedge, and after a random delay if a read of a few was slow.
+
+        All nodes of a restarting cluster read the topology. At once, they would time out and retry forever.
+        """
+        _, response = await self._read_range({**_encode_range(prefix), "limit": _MAX_HEDGED_KEY_COUNT})
+        if len(response.kvs) == response.count:
+            return response
+        await self._backoff.spread_large_reads()
+        return (await self._read_range(_encode_range(prefix), REQUEST_TIMEOUT_S))[1]
 
     async def read_recent_prefix(self, prefix: str, min_revision: int, previous: Snapshot | None = None) -> Snapshot:
         base = Snapshot() if previous is None else previous
@@ -158,7 +175,7 @@ class EtcdCoordinator:
         return (await self._pool.run_hedged(read_copy, 1, _READ_HEDGE_AFTER_S)).popitem()[1]
 
     async def list_keys(self, prefix: str) -> list[str]:
-        _, response = await self._read_range({**_encode_range(prefix), "keys_only": True})
+        _, response = await self._read_range({**_encode_range(prefix), "keys_only": True}, _PREFIX_HEDGE_AFTER_S)
         return [_decode_key(kv.key) for kv in response.kvs]
 
     async def check_members(self) -> MemberHealth:
@@ -260,7 +277,7 @@ class EtcdCoordinator:
             # watching instead of the roots, and reconnecting all at once would keep a slow member overloaded.
             is_repeated, failed_at_s = time.monotonic() < failed_at_s + _REPEATED_FAILURE_S, time.monotonic()
             max_delay_s = max(_MAX_FIRST_RETRY_DELAY_S, is_repeated * len(snapshot) / _KEYS_PER_RETRY_DELAY_S)
-            await asyncio.sleep(random.uniform(0.05, max_delay_s))
+            await asyncio.sleep(random.uniform(0.05, max(max_delay_s, self._backoff.interval_s)))
 
     async def close(self) -> None:
         await self._pool.close()
@@ -284,7 +301,9 @@ class EtcdCoordinator:
             self._fence.check_incarnation(_decode_response(content, _RangeResponse).get_first_entry())
             self._verified_connection_counts[member] = connection_count
 
-    async def _read_range(self, request: dict[str, object]) -> tuple[Member, _RangeResponse]:
+    async def _read_range(
+        self, request: dict[str, object], hedge_after_s: float = _READ_HEDGE_AFTER_S
+    ) -> tuple[Member, _RangeResponse]:
         """Read linearizably, retrying through a leader election, and after a revision below the fence's."""
         body, fence, stale_counts = (
             msgspec.json.encode(request),
@@ -303,15 +322,17 @@ class EtcdCoordinator:
                 fence.require_current()
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{member.url} is behind revision {min_revision}")
             fence.observe_revision(response.header.revision)
+            self._backoff.key_count = max(self._backoff.key_count, response.count)
             return response
 
-        hedge_after_s = _PREFIX_HEDGE_AFTER_S if "range_end" in request else _READ_HEDGE_AFTER_S
         reason = f"no member reached a leader within {_READ_TIMEOUT_S} s"
         try:
             async with asyncio.timeout(_READ_TIMEOUT_S):
                 while True:
                     try:
-                        return (await self._pool.run_hedged(read, 1, hedge_after_s)).popitem()
+                        async with self._backoff.pace_read():
+                            hedge_after_s = max(hedge_after_s, self._backoff.interval_s)
+                            return (await self._pool.run_hedged(read, 1, hedge_after_s)).popitem()
                     except DraftmarkError as error:
                         reason = error.message
                         await asyncio.sleep(random.uniform(0.1, 0.3))

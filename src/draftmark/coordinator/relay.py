@@ -168,7 +168,8 @@ async def _watch_roots(
             except DraftmarkError:
                 if (failure_count := failure_count + 1) >= _MAX_FAILURE_COUNT:
                     break
-                await asyncio.sleep(_RETRY_DELAY_S)
+                # In a restart of the whole cluster, the roots are still starting.
+                await asyncio.sleep(_RETRY_DELAY_S * 2 ** (failure_count - 1))
         has_changed.set()
 
     tasks = [asyncio.create_task(follow_roots(index)) for index in range(2)]
