@@ -1,7 +1,7 @@
 # Slow builds and the tail
 
 **On wide or young tables, views were published before the gateways had laid them out, and every query waited. The controller now
-waits for gateways that are advancing.** All runs are `benchmarks.sustained --seed 7 --rows 2e7 --duration 50` on an otherwise idle host
+waits for gateways that are advancing, and the p99 holds. With a paused controller, rows of `cdn_requests` are still visible only after 11.8 s.** All runs are `benchmarks.sustained --seed 7 --rows 2e7 --duration 50` on an otherwise idle host
 of 32 AMD EPYC vCPUs, with 128 MB/s of raw rows and a node paused for 5 s. Each is **one run**. Stages are mean / max seconds.
 
 ## The problem
@@ -46,14 +46,38 @@ takes 4.3 µs, against 0.4 for `many_to_many`. The minimum is now 2.5M rows or 1
 Its runs seemed to hang. The generator sorts all of its events when it is created, which takes 32 s for 60M, and the benchmark creates it
 in one process after another. `--dataset-rows 6e6` avoids that.
 
+## Visibility after a pause
+
+The paused node is the controller. On `cdn_requests`, the 12.3 s were: 4 s since the last published tick was issued, 3 s until the
+takeover, 3.6 s for a delta of those 7 s of rows, and 1.5 s for its run.
+
+| Change | Evidence |
+|---|---|
+| A delta of over 80M values has less detail at once, not only after a slow one | With the next row, the first delta after the pause took 2.8 s instead of 3.6. Offline, fitting 11 reports takes 0.58 s instead of 1.60, and decoding them 0.09 instead of 0.28. |
+| Reports are decoded as they arrive | No gain shown for ordinary ticks: both stages took 1.2 s instead of 1.3 |
+| A gateway whose acknowledged rows have had no new view for 2.5 s [looks for a silent node](early-failover.md) | It gains only if the pause begins late between two views. The takeover came 3.4 s after the middle of the run on `many_to_many`, and 4.2 s on `cdn_requests`, against 4.1 in both earlier runs. Only up to 32 nodes: larger clusters were not measured. |
+
+A wrong guess: that the three decoding threads slow each other through the GIL. They take 0.44 s beside a busy thread, and one takes 0.57.
+
 ## Result
 
-| At 1,000/s | `cdn_requests` | `shipments_3` |
-|---|---|---|
-| p99, ms | 122 | 274 |
-| The controller's wait; a gateway's load | 1.2 / 2.9; 1.0 / 2.9 | 0.7 / 1.1; 0.5 / 0.9 |
-| A window's reports | 8.1 / 9.3, for 5.1M rows | 6.1 / 7.2, for 6.1M |
-| Visible after, s: without a fault; with the pause | 3.7 to 6.4; 12.3 | 3.2 to 5.5; 9.5 |
+The first columns have the wait, the parallel builds and the reporters. The second ones also have the three changes above, and other work on ingest and queries.
 
-A load of 2.9 s no longer shows in the p99 of its 5 s, which was at most 169 ms. The p99 of `shipments_3` rose from 225 to 492 ms during the run, with
-6 idle cores and no slow load. Its cause was not found.
+| At 1,000/s | `cdn_requests`, first | `shipments_3`, first | `cdn_requests`, second | `many_to_many`, second |
+|---|---|---|---|---|
+| p99, ms | 122 | 274 | 116 | 129 |
+| The controller's wait | 1.2 / 2.9 | 0.7 / 1.1 | 1.2 / 1.9 | 0.7 / 2.5 |
+| A window's reports; its rows | 8.1 / 9.3; 5.1M | 6.1 / 7.2; 6.1M | 16.9 / 21.7; 5.2M | 4.0 / 4.8; 14.4M |
+| A tick's delta | 1.8 / 3.6 | 1.5 / 3.1 | 2.3 / 3.2 | 1.1 / 1.8 |
+| Visible after, s: without a fault | 3.7 to 6.4 | 3.2 to 5.5 | 4.7 to 7.0 | 3.3 to 4.5 |
+| With the pause | **12.3** | 9.5 | **11.8** | 7.1 |
+| Idle; stolen cores | 5.5; 0.1 | 6.0; 0.1 | 4.9; 0.5 | 7.2; 0.1 |
+
+Waits of 2.9 and 2.5 s do not show in the p99, which was at most 169 ms in any 5 s of those two runs. The run of `many_to_many` at d018539e had lost 3.6 cores to the hypervisor,
+so not all of its gain is from these changes.
+
+## What is left
+
+- A delta of `cdn_requests` takes as long as a tick, and its run 1.2 s more. Coding the sample is serial in both. Blocks with streams of their own could be coded in parallel.
+- The p99 of `shipments_3` rose from 225 to 492 ms during its run, with idle cores and no slow load. Its short data set repeats, so its time range grew from 300 to 900 days. That was not confirmed as the cause.
+- Why the second run's window reports took twice as long as the first's is unknown. Their threads have niceness 10.
