@@ -26,3 +26,8 @@ def can_match(predicate: Predicate, get_bounds: GetBounds) -> bool:
     if predicate.operator == "in" and not predicate.is_negated:
         return any(minimum <= operand.encode() <= maximum for operand in predicate.operands)
     return True
+
+
+def covers_bounds(condition: RangeCondition, minimum: int, maximum: int) -> bool:
+    """Return whether every value in [minimum, maximum] matches."""
+    return any((low is None or low <= minimum) and (high is None or high > maximum) for low, high in condition.ranges)

@@ -119,6 +119,7 @@ class TickBlock(msgspec.Struct, frozen=True, gc=False):
     row_count: int
     columns: list[memoryview]  # Views of the log entry.
     new_pieces: list[tuple[int, bool]] | None = None
+    bounds: dict[int, tuple[int, int] | None] = {}  # By column index, a cache that `block_reader` fills in any thread.
 
     @property
     def encoded_row_count(self) -> int:

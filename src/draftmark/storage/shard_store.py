@@ -23,22 +23,20 @@ from draftmark.catalog.replaced_rows import (
     is_replaced_table,
 )
 from draftmark.catalog.schema import Column, TableSchema
-from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.packing.packed_rows import RowChunk, decode_chunk
-from draftmark.scan.predicates import collect_columns, match_rows, order_conjuncts
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
 from draftmark.storage.batch_archive import BatchArchive, pack_records
+from draftmark.storage.block_reader import read_blocks
 from draftmark.storage.checkpoints import (
     SNAPSHOT_MANIFEST_SUFFIX,
     Checkpoint,
     install_checkpoint,
     open_checkpoint,
-    split_blocks,
     write_checkpoint,
 )
-from draftmark.storage.column_filters import ColumnFilter, LiveRowFilter, view_integers
+from draftmark.storage.column_filters import ColumnFilter, LiveRowFilter
 from draftmark.storage.commands import (
     AddTombstone,
     AppendReplacedRows,
@@ -57,25 +55,20 @@ from draftmark.storage.generated_values import read_generated_rows, reads_genera
 from draftmark.storage.hidden_columns import fill_hidden_columns
 from draftmark.storage.keyed_tables import KeyedTable
 from draftmark.storage.manifest import encode_manifest
-from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
-from draftmark.storage.segments import FilterSegment, Segment, apply_filters, limit_chunk_rows
+from draftmark.storage.segments import FilterSegment, Segment, apply_filters
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, ShardState, TickBlock
 from draftmark.storage.table_key_index import TableKeyIndex
 from draftmark.storage.tombstones import (
-    add_tombstone_columns,
     bound_deleted_rows,
     find_deleted_rows,
-    find_live_rows,
     widen_schema,
 )
 
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
 RECENT_ROWS_US = 4_000_000
 MAX_RECENT_BYTES = 64 << 20
-MAX_CHUNK_ROW_COUNT = 1 << 19
-MAX_CHUNK_BYTES = 16 << 20
 _ALL_ROWS = And()
 
 
@@ -300,7 +293,7 @@ class ShardStore:
                 row_count = sum(each.count_live_rows(schema, after_tick, through_tick, tombstones) for each in segments)
                 if not tombstones:
                     return row_count + sum(block.row_count for block in blocks)
-                return row_count + sum(map(len, _read_blocks(schema, blocks, [], _ALL_ROWS, tombstones)))
+                return row_count + sum(map(len, read_blocks(schema, blocks, [], _ALL_ROWS, tombstones)))
 
         return count_rows
 
@@ -314,7 +307,7 @@ class ShardStore:
             if schema.time_column is None:
                 return None
             times = [time for segment in segments for time in segment.info.time_bounds or ()]
-            for rows in _read_blocks(schema, blocks, [schema.time_column], _ALL_ROWS, []):
+            for rows in read_blocks(schema, blocks, [schema.time_column], _ALL_ROWS, []):
                 times += pc.min_max(rows[0].cast(pa.int64())).as_py().values()
             return (min(times), max(times)) if times else None
 
@@ -431,7 +424,7 @@ class ShardStore:
                     arguments = schema, after_tick, through_tick, column_names, predicate, tombstones, add_read_rows
                     yield from segment.select_rows(*arguments, is_packed, filters, filter_segment)
                 add_read_rows(sum(block.row_count for block in blocks))
-                yield from _read_blocks(schema, blocks, column_names, predicate, tombstones, filters)
+                yield from read_blocks(schema, blocks, column_names, predicate, tombstones, filters)
 
         return generate_chunks()
 
@@ -505,7 +498,7 @@ class ShardStore:
         def read_copies(predicate: Predicate) -> Iterator[pa.Table]:
             for segment in segments:
                 yield from segment.read_rows(replaced, after_tick, tick, [SEQUENCE_COLUMN], predicate, [])
-            yield from _read_blocks(replaced, blocks, [SEQUENCE_COLUMN], predicate, [])
+            yield from read_blocks(replaced, blocks, [SEQUENCE_COLUMN], predicate, [])
 
         return [LiveRowFilter(read_copies)] if segments or blocks else []
 
@@ -604,32 +597,3 @@ def _forget_archived_records(records: dict[bytes, FinishedRecord], archived: dic
 
 def _list_tombstone_ids(state: ShardState) -> set[tuple[str, int]]:
     return {(table_id, each.number) for table_id, tombstones in state.tombstones.items() for each in tombstones}
-
-
-def _read_blocks(
-    schema: TableSchema,
-    blocks: Sequence[TickBlock],
-    column_names: Sequence[str],
-    predicate: Predicate,
-    tombstones: Sequence[AddTombstone],
-    column_filters: Sequence[ColumnFilter] = (),
-) -> Iterator[pa.Table]:
-    for run in split_blocks(blocks, limit_chunk_rows(MAX_CHUNK_ROW_COUNT, len(column_names)), MAX_CHUNK_BYTES):
-        is_match = np.ones(sum(block.row_count for block in run), np.bool_)
-        for conjunct in order_conjuncts(predicate):
-            check_budget()
-            if is_match.any():
-                is_match &= match_rows(conjunct, decode_blocks(schema, run, sorted(collect_columns(conjunct))))
-        for each in column_filters:
-            if is_match.any():
-                is_match &= each.match_values(view_integers(decode_blocks(schema, run, [each.column]), each.column))
-        if not is_match.any():
-            continue
-        selected = [each for each in tombstones if each.through_tick >= run[0].tick]
-        indices = None if is_match.all() else np.flatnonzero(is_match)
-        rows = decode_blocks(schema, run, add_tombstone_columns(column_names, selected), indices)
-        if selected:
-            is_live = find_live_rows(selected, rows, expand_block_ticks(run)[is_match])
-            rows = filter_table(rows.select(column_names), is_live)
-        if rows.num_rows:
-            yield rows
