@@ -326,12 +326,20 @@ def test_misses_among_few_lanes_are_significant_only_beyond_chance():
 
 
 @pytest.mark.parametrize(
-    ("factors", "expected_rules"), [((1.011, 1.001, 1.021), []), ((1.1, 1.09, 1.11), ["coverage"])]
+    ("lane_count", "answer_count", "factors", "expected_rules"),
+    [
+        (3, 1, (1.011, 1.001, 1.021), []),
+        (3, 1, (1.1, 1.09, 1.11), ["coverage"]),  # Gross misses.
+        (6, 1, (1.011, 1.001, 1.021), []),
+        (7, 1, (1.011, 1.001, 1.021), ["coverage"]),  # Significant among 40 lanes.
+        (3, 8, (1.011, 1.001, 1.021), []),
+        (3, 9, (1.011, 1.001, 1.021), ["coverage"]),  # Not significant, but of 1,080 cells.
+    ],
 )
-def test_three_lanes_that_miss_violate_coverage_only_if_they_miss_grossly(factors, expected_rules):
+def test_shortfall_of_few_cells_must_be_gross_or_significant(lane_count, answer_count, factors, expected_rules):
     def shift_intervals(rows):
-        for row in rows[:3]:
+        for row in rows[:lane_count]:
             row[1:10] = np.outer(np.array(row[1:10:3]) / 1.01, factors).ravel().tolist()
 
     answer = alter_answer(create_answer(10, 9, [0, 1, 2], "filtered"), shift_intervals)
-    assert list_violated_rules(answer) == expected_rules
+    assert list_violated_rules(*[answer] * answer_count) == expected_rules
