@@ -8,7 +8,7 @@ from draftmark.cluster.admin import open_admin_context
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
-from tests.gateway.session import Session
+from tests.gateway.session import Session, create_name
 
 
 @pytest.fixture
@@ -20,6 +20,19 @@ def session(cluster):
 @pytest.fixture
 def other_session(cluster):
     with Session(cluster.gateways[1].http_url, cluster.token) as session:
+        yield session
+
+
+@pytest.fixture
+def user(session):
+    """The name of a new restricted user."""
+    session.run_query(f"CREATE USER {(name := create_name())} PASSWORD 'first phrase' ROLE restricted")
+    return name
+
+
+@pytest.fixture
+def user_session(cluster, user):
+    with Session(cluster.gateways[1].http_url, f"{user}:first phrase") as session:
         yield session
 
 

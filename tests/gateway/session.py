@@ -9,6 +9,10 @@ import pyarrow as pa
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 
 
+def create_name() -> str:
+    return f"n_{uuid.uuid4().hex[:12]}"
+
+
 class Session(httpx.Client):
     def __init__(self, url: str, token: str, **options: Any) -> None:
         headers = {"Authorization": f"Bearer {token}"}

@@ -1,14 +1,13 @@
 """Grants, SHOW USERS and SHOW QUERIES."""
 
 import asyncio
-import uuid
 
 import psycopg
 import pytest
 
 from draftmark.node import query_log_store
 from draftmark.node.query_log_store import LogEntries, LogRequest, QueryLogStore
-from tests.gateway.session import Session, assert_error
+from tests.gateway.session import assert_error
 from tests.gateway.test_user_sessions import connect_user
 
 QUERIES = [
@@ -32,19 +31,6 @@ COMMANDS = [
     "GRANT ALL ON {hidden} TO {user}",
     "ALTER USER {user} ROLE admin",
 ]
-
-
-@pytest.fixture
-def user(session):
-    name = f"u_{uuid.uuid4().hex[:12]}"
-    session.run_query(f"CREATE USER {name} PASSWORD 'first phrase' ROLE restricted")
-    return name
-
-
-@pytest.fixture
-def user_session(cluster, user):
-    with Session(cluster.gateways[1].http_url, f"{user}:first phrase") as session:
-        yield session
 
 
 def test_restricted_user_reaches_no_other_table(cluster, session, other_session, user, user_session):

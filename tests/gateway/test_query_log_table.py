@@ -9,21 +9,8 @@ from draftmark.gateway.sql_views import resolve_select
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import Relations
-from tests.gateway.session import Session, assert_error
-from tests.gateway.test_roles import create_name
+from tests.gateway.session import assert_error, create_name
 from tests.gateway.test_user_sessions import connect_user
-
-
-@pytest.fixture
-def user(session):
-    session.run_query(f"CREATE USER {(name := create_name())} PASSWORD 'first phrase' ROLE restricted")
-    return name
-
-
-@pytest.fixture
-def user_session(cluster, user):
-    with Session(cluster.gateways[1].http_url, f"{user}:first phrase") as session:
-        yield session
 
 
 def test_log_is_filtered_grouped_and_ordered_and_hides_other_users(cluster, session, user, user_session):

@@ -13,8 +13,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import quotas
 from draftmark.gateway.request_settings import QUOTA_NAMES, Quota
 from draftmark.node import quota_store
-from tests.gateway.session import Session, assert_error
-from tests.gateway.test_roles import create_name
+from tests.gateway.session import Session, assert_error, create_name
 from tests.gateway.test_user_sessions import connect_user
 
 RATE, CORES = QUOTA_NAMES

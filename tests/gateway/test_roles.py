@@ -1,7 +1,5 @@
 """Roles as groups of users, and the ownership of tables."""
 
-import uuid
-
 import psycopg
 import pytest
 from msgspec.structs import replace
@@ -13,12 +11,8 @@ from draftmark.gateway.api import User
 from draftmark.gateway.roles import MAX_MEMBERSHIP_COUNT, RoleGraph, create_role_record, plan_membership_writes
 from draftmark.gateway.users import UserRecord, create_credentials, require_owner
 from draftmark.sql.parsing.parser import parse_statement
-from tests.gateway.session import Session, assert_error
+from tests.gateway.session import Session, assert_error, create_name
 from tests.gateway.test_user_sessions import connect_user
-
-
-def create_name():
-    return f"n_{uuid.uuid4().hex[:12]}"
 
 
 @pytest.fixture

@@ -1,15 +1,9 @@
 """SQL views and text keys with the models, caches and grants."""
 
-import uuid
-
 import pytest
 
-from tests.gateway.session import Session, assert_error
+from tests.gateway.session import Session, assert_error, create_name
 from tests.model.redraws import assert_each_cell_covers
-
-
-def create_name():
-    return f"v_{uuid.uuid4().hex[:12]}"
 
 
 def test_models_answer_a_view(session, shipments_table):

@@ -46,6 +46,10 @@ async def start_gateway(cluster):
     return context.coordinator, views
 
 
+def block_confirmations(monkeypatch, views):
+    monkeypatch.setattr(views.witnesses, "confirm_through_nodes", lambda _: asyncio.Event().wait())
+
+
 async def read_record(cluster):
     return decode_view((await cluster.coordinator.read_entry(VIEW_KEY)).value, ViewRecord)
 
@@ -99,12 +103,9 @@ def test_estimates_continue_without_a_quorum_only_while_every_witness_confirms_t
 
 
 def test_gateway_that_is_cut_from_a_live_quorum_never_serves_a_replaced_view(tmp_path, monkeypatch):
-    async def block_confirmation(revision):
-        await asyncio.Future()
-
     async def scenario(cluster):
         coordinator, views = await start_gateway(cluster)
-        monkeypatch.setattr(views.witnesses, "confirm_through_nodes", block_confirmation)
+        block_confirmations(monkeypatch, views)
         coordinator.is_cut = True
         await has_lease(views)
         await cluster.views.acquire_current_view(TIMEOUT_S)
@@ -116,12 +117,9 @@ def test_gateway_that_is_cut_from_a_live_quorum_never_serves_a_replaced_view(tmp
 
 
 def test_gateway_whose_clocks_were_stopped_never_serves_a_replaced_view(tmp_path, monkeypatch):
-    async def block_confirmation(revision):
-        await asyncio.Future()
-
     async def scenario(cluster):
         coordinator, views = await start_gateway(cluster)
-        monkeypatch.setattr(views.witnesses, "confirm_through_nodes", block_confirmation)
+        block_confirmations(monkeypatch, views)
         monkeypatch.setattr(views.witnesses, "has_lease", lambda: True)  # By its clocks, the lease never ends.
         coordinator.is_cut = True
         await cluster.views.acquire_current_view(TIMEOUT_S)
@@ -320,15 +318,12 @@ def test_replaced_witnesses_never_confirm_a_replaced_view(tmp_path, monkeypatch,
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the link is cut")
         return await call(client, address, method, *arguments, **options)
 
-    async def block_confirmation(revision):
-        await asyncio.Future()
-
     async def scenario(cluster):
         coordinator, views = await start_gateway(cluster)
         replacement = WitnessReplacement(cluster, monkeypatch)
         await replacement.suspend_publication(views)
         assert await has_lease(views)
-        monkeypatch.setattr(views.witnesses, "confirm_through_nodes", block_confirmation)
+        block_confirmations(monkeypatch, views)
         coordinator.is_cut = True
         await replacement.replace_holder(is_drained=replacement_cause != "ranking")
         if replacement_cause == "unseen drain":

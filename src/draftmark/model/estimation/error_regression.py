@@ -11,9 +11,9 @@ import numpy as np
 from draftmark.model.estimation.cholesky import solve_in_place
 from draftmark.model.jit import compile_helper, compile_kernel
 
-OUTLIER_SCORE = 1.8  # A cell that is more standard deviations from the regression counts less, and trusts it less.
+OUTLIER_SCORE = 1.8  # A cell with a larger standardized residual is downweighted in the fit, and shrunk less.
 
-_PRIOR_SPREAD = 0.008**2  # It weighs as much as one precise cell.
+_PRIOR_SPREAD = 0.008**2  # It has the weight of one precise cell.
 _MIN_SPREAD = 1e-8
 _COEFFICIENT_PRECISION = 1.0
 _SPREAD_COEFFICIENT_PRECISION = 2.0
@@ -137,7 +137,7 @@ def _center_features(features: np.ndarray, means: np.ndarray) -> None:
 
 
 @compile_helper
-def _weigh_cells(variances: np.ndarray, state: np.ndarray) -> None:
+def _fill_weights(variances: np.ndarray, state: np.ndarray) -> None:
     for index in range(len(variances)):
         total = state[_SPREAD, index] + variances[index]
         state[_WEIGHT, index] = 1 / max(total, state[_SQUARE, index] / OUTLIER_SCORE**2)
@@ -153,7 +153,7 @@ def fit_errors(regressors: np.ndarray, features: np.ndarray, errors: np.ndarray,
     _center_features(features, feature_means)
     state[_SPREAD] = scale
     for _ in range(_ITERATION_COUNT):
-        _weigh_cells(variances, state)
+        _fill_weights(variances, state)
         _fit_coefficients(regressors, errors, state, matrix, solved, coefficients)
         for _ in range(_SPREAD_ITERATION_COUNT):
             scale = _estimate_scale(variances, state, _estimate_scale(variances, state, scale))

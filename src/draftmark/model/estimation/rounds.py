@@ -177,10 +177,10 @@ def run_rounds(
     add_cells(cells, unpredicted[0])
     integrate_grids(table, ranges, unresolved, cells, feature_totals, no_outlines)
     all_levels, pilot_levels = plan_first_round(cells, effort.sampled_row_budget, ranking.is_contender)
-    if len(unpredicted[0]):
-        active = np.arange(cell_count)
-    else:
-        active = finish_unread_cells(cells, all_levels, has_value, mean, targets, effort.max_error, results)
+    active = np.arange(cell_count)
+    if not len(unpredicted[0]):
+        count = finish_unread_cells(cells, all_levels, has_value, mean, targets, effort.max_error, results, active)
+        active = active[:count]
     levels, is_contender = _take_items(all_levels, active), _take_items(ranking.is_contender, active)
     keep_active_cells(active, cells, feature_totals, all_levels, table, unresolved)
     cells, feature_totals = cells[: len(active)], feature_totals[: len(active)]

@@ -103,7 +103,7 @@ def _measure_error(result: np.ndarray, model: float, quantile: float) -> float:
 
 @compile_helper
 def _combine_estimates(result: np.ndarray, model: float, error: float, spread: float, quantile: float) -> float:
-    """Correct `model` by its predicted `error` of variance `spread`, and weigh it against `result`."""
+    """Correct `model` by its predicted `error` of variance `spread`, and average it with `result` by precision."""
     if model * result[CENTER] > 0:
         prediction = model * np.exp(min(max(error, -_MAX_CORRECTION), _MAX_CORRECTION))
         scale = abs(prediction)

@@ -20,7 +20,7 @@ from draftmark.model.estimation.intervals import (
 )
 from draftmark.model.estimation.source_table import SourceTable, get_sample
 from draftmark.model.estimation.time_extents import rank_extents
-from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.vectors import PREFETCH_ITEM_COUNT, prefetch_item
 
 
@@ -60,8 +60,8 @@ def finish_cell(
         interval[CENTER] = clip_estimate(interval[CENTER], interval[LOWER], interval[UPPER], max_error)
 
 
-@compile_helper
-def _finish_cells(
+@compile_hot_kernel
+def finish_unread_cells(
     cells: np.ndarray,
     levels: np.ndarray,
     has_value: bool,
@@ -71,6 +71,7 @@ def _finish_cells(
     results: CellResults,
     active: np.ndarray,
 ) -> int:
+    """List the `active` cells and return their number. Fill `results` for the others. `mean` is as in `fill_priors`."""
     count = 0
     for index, cell in enumerate(cells):
         prefetch_item(cells, index + PREFETCH_ITEM_COUNT)
@@ -80,21 +81,6 @@ def _finish_cells(
             continue
         finish_cell(cell, has_value, mean, targets, max_error, index, results)
     return count
-
-
-@compile_kernel
-def finish_unread_cells(
-    cells: np.ndarray,
-    levels: np.ndarray,
-    has_value: bool,
-    mean: float,
-    targets: np.ndarray,
-    max_error: float,
-    results: CellResults,
-) -> np.ndarray:
-    """Return the indices of the active cells, and fill `results` for the others. `mean` is as in `fill_priors`."""
-    active = np.empty(len(cells), np.int64)
-    return active[: _finish_cells(cells, levels, has_value, mean, targets, max_error, results, active)]
 
 
 @compile_hot_kernel
