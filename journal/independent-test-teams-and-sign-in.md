@@ -62,6 +62,23 @@ of the four cores. An asterisk marks a single run.
 The largest remaining gap is `to_sql` with its default method: it sends one `INSERT` for each row, and each takes 1.9 ms, since the gateway parses and plans it anew.
 100,000 rows did not finish within the test's timeout.
 
+### Why `to_sql` stays slow
+
+With five columns, one node and four cores, three appends of 2,000 rows took 1.95 to 2.17 ms a row. All of it was the gateway's CPU time. The client took 0.015 ms,
+and pipelines its statements, so round trips do not matter. Of 960 samples by py-spy:
+
+| Stage of each `INSERT` | Share |
+|---|---|
+| Parsing the text with its bound literals | 14% |
+| Planning and evaluating its `VALUES` | 15% |
+| Converting and validating one row with Arrow's kernels | 16% |
+| Waking a thread for that conversion | About 15% |
+| The event loop, admission and the protocol, and samples without a Python frame | About 40% |
+
+No stage dominates, so a cached plan would gain at most 1.4 times, and a conversion on the loop 1.2. Several times would need consecutive Executes of one statement
+to be evaluated together, while each still reports its own error in order. That was not built. Its floor is the cost of `method="multi"`: 0.33 ms a row
+for 20,000 rows, of which the gateway took 0.23.
+
 ## Release checks
 
 The first `draftmark demo` from the wheel took 80 s, of which 60 s compiled kernels. Of the 152 scripts that show the bugs of 0.3.0, 140 passed unchanged, and none showed its bug.

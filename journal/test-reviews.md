@@ -148,3 +148,41 @@ timeout changed, and neither did `scripts` or `.ci`. Added tests and renamed par
 | `faults/test_lost_coordinator`, `backup/test_roles_and_owners`, `gateway/test_quotas`, `gateway/test_learned_controls` | Quotas, cache hits and a reused user name | Stricter |
 | `views/test_view_lease`, one test of `gateway/test_admission`, one assertion of `views/test_witnesses` | Added, and removed with the lease (137bcdac) | Their subject is gone. |
 | `client/test_local_load`, `gateway/test_http_limits`, `gateway/test_refinement`, `model/test_job_steps`, `views/test_background_loops`, `views/test_lost_pieces` | Setup follows renamed or replaced internals | Yes: no assertion changed. |
+
+## The third round on speed
+
+Every change to an existing test after 517aabac, checked by someone who wrote none. No assertion had to be restored, and no seed or row count changed.
+Added tests, added cases, and renamed modules, classes and parameters are omitted.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `faults/checker` | Under 1,000 cells, a shortfall must be gross or significant at 0.01 | Weaker than before, with good reason; see below. |
+| `views/test_window_faults` | The five largest costs had to be sampled; now every row whose probability is 1, and those five need at least 1/2 | Yes. The old threshold followed a random pilot. The new check has 3 to 519 rows, though it takes their probabilities from the product's function. |
+| `views/test_retention_limits` | An `xfail` on `drop_models` became a test of a cluster; another blocks `plan_alignment`, which replaced `plan_expiry` | Stricter: five exact counts, each `complete`, with training blocked. |
+| `keys/test_isolation` | The `xfail` passes, with the lookup timeout at 0.2 s instead of 2 s | Yes: the same query, timeout and value. No test runs the default. |
+| `keys/test_storage` | `wait_resolved` refuses instead of `wait_closed` | Stricter: both tables, and the message. |
+| `sql/test_fixtures` | The `xfail` of `COUNT(100 / pieces)` is deleted | Yes: `test_undefined_arguments` requires the error. |
+| `model/test_streaming` | The largest sample rate is 0.029, not 0.03 | Yes: the new default, the same tolerance. |
+| `cluster/test_kernel_signatures` | Checks `run_rounds`, not `bound_cells` | Yes: it is the kernel that Python calls now. |
+| `store/test_writer` | A new test expects unchanged size limits | Yes: their doubling was reverted. |
+| `views/test_isolation` | Also shortens the new `MAX_PREFETCH_TIMEOUT_S` | Yes: no assertion changed. |
+
+### The checker's rule for few cells
+
+The binomial test counts a lane as a miss if any of its three cells misses, and tests that against 5%. Intervals that cover exactly 95% would miss in 5 to 15% of
+the lanes. It also takes repeated answers from one sample as independent. Both make it fail more often than its level of 0.01, so a lower threshold would be unsound.
+Only the product's real coverage, near 99%, keeps it from failing by chance. The tests of the rule had neither a significant shortfall nor one of 1,000 cells,
+so both conditions could be deleted unnoticed. Each now has a case on either side of its threshold.
+
+### The source since 5740c32b
+
+| Change | Does an interval or a safety rule rest on it? |
+|---|---|
+| The regression of the models' errors, with its tuned constants | No. It runs after the last round, writes only the estimate, and clips that to the bounds. |
+| Outlines, and their threshold of 8,000 rows | No. A cell without a pass gets its hard limits, with their rounding. The selection reads no sampled row. |
+| The guess of a column's magnitude | No. It scales the predictor's prior and the regression. The bound on a residual follows from the coefficients that are used. |
+| Proofs of a keyed table's groups | The rule "twice as far from 0 as the bound" now only selects the groups to search. A proof is a hard limit or a sampled row. |
+| A keyed table's uniform numbers | They are a hash of the sequence number and the table's random id, so `OPTIMIZE TABLE` draws no new ones. The bounds of the two sets subtract linearly, which needs no independence. |
+| Replaced witnesses, late key lookups, the wait for gateways | No clock decides an answer: they compare revisions and ticks, and a timeout leads to a refusal or a later load. |
+
+`vulture` found no unused function. Of 17 repeated passages, three were logic, and are merged; the others are imports, options and assignments of fields.
