@@ -38,6 +38,10 @@ def test_intervals_cover_large_corrections_on_few_lanes(tmp_path):
         cells = [cell for sql in queries for cell in await feed.compare_answer(sql, "model")]
         assert sum(-np.inf < low < high for low, _, high in cells) > 500
         assert len(list_misses(cells)) <= 0.05 * len(cells)
+        for extreme in ("MIN", "MAX"):  # Without its opposite, the replaced rows have only one extreme.
+            sql = f"SELECT SUM(cost), AVG(cost), {extreme}(cost) FROM events"
+            _, _, (low, true_extreme, high) = await feed.compare_answer(sql, "model", 0)
+            assert low <= true_extreme <= high
         with pytest.raises(DraftmarkError, match="until OPTIMIZE TABLE") as refusal:
             await feed.run_sql("SELECT STDDEV(cost) FROM events", "model")
         assert refusal.value.code is ErrorCode.NEEDS_EXACT

@@ -136,7 +136,7 @@ def _add_rounding(values: np.ndarray, magnitudes: np.ndarray) -> np.ndarray:
 def _bound_replaced_values(replaced: _Side, measure: Measure) -> np.ndarray | float:
     """Return the largest magnitude in each group, if it was estimated. Otherwise the models bound the rounding."""
     extremes = [replace(measure, function=name) for name in _OPPOSITE_FUNCTIONS]
-    if extremes[0] not in replaced.intervals:
+    if any(each not in replaced.intervals for each in extremes):
         return 0.0
     return np.abs(np.nan_to_num(np.vstack([replaced.get_floats(each) for each in extremes]))).max(0)
 
