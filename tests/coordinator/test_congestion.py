@@ -53,6 +53,10 @@ def test_single_slow_reads_and_small_clusters_cause_no_long_delay(clock):
     assert max(list_delays(clock, 75, [-3] * 10)) == 0.5
 
 
+def test_a_client_that_has_had_fast_reads_for_a_minute_never_waits(clock):
+    assert list_delays(clock, 4500, [0.25] * 250 + [-3] * 5) == [0] * 255
+
+
 def test_a_read_of_many_keys_is_not_hedged(etcd, monkeypatch):
     hedge_delays_s, run_hedged = [], MemberPool.run_hedged
 

@@ -13,4 +13,4 @@ def test_jobs_that_fit_rows_have_more_slots_on_many_hosts(kind):
         trainer._host_count = host_count
         return trainer._count_slots(kind, is_first_job=False)
 
-    assert count_slots(1) == count_slots(24) <= 4 and count_slots(1000) >= 15
+    assert count_slots(1) == count_slots(24) <= 4 and count_slots(1000) >= 7

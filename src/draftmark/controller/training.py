@@ -51,7 +51,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_JOB_COUNTS = dict.fromkeys(JobKind, 4) | {JobKind.ADD: 8, JobKind.OPTIMIZE: 2}
 # On many hosts, most of a job's time is its merger's, which decodes one report after another.
-_HOSTS_PER_JOB = {JobKind.WINDOW: 6} | dict.fromkeys((JobKind.SUBTRACT, JobKind.REBUILD, JobKind.OPTIMIZE), 64)
+_HOSTS_PER_JOB = {JobKind.WINDOW: 6} | dict.fromkeys((JobKind.SUBTRACT, JobKind.REBUILD, JobKind.OPTIMIZE), 128)
 _PLAN_KINDS = (JobKind.PLAN, JobKind.SETTLED_PLAN)
 _JOINING_KINDS = (JobKind.ADD, JobKind.WINDOW)
 _MAX_POSTPONED_DELTA_COUNT = 64

@@ -1,4 +1,4 @@
-"""Slows a client's reads while etcd is congested. See journal/thousand-hosts.md."""
+"""Slows a starting client's reads while etcd is congested. See journal/thousand-hosts.md."""
 
 import asyncio
 import math
@@ -11,19 +11,24 @@ _SLOW_READ_S = 0.5
 # The clients and the cost of their reads both grow with the keys. A small cluster has almost no delay.
 _KEYS_PER_DELAY_S, _MAX_DELAY_S = 150, 60.0
 _MAX_SLOW_READ_COUNT = 7
+_CALM_INTERVAL_S = 60.0
 
 
 class ReadBackoff:
-    """Exponential backoff from the second slow read on, so that an election in etcd causes none."""
+    """Exponential backoff from the second slow read on, so that an election in etcd causes none.
+
+    It ends for good after _CALM_INTERVAL_S without a slow read. Later it would only delay failovers and heartbeats.
+    """
 
     def __init__(self) -> None:
         self.key_count = 0  # Of the largest range that this client has read.
         self._slow_read_count = 0
-        self._recorded_at_s = self._next_read_at_s = -math.inf
+        self._recorded_at_s, self._next_read_at_s = time.monotonic(), -math.inf
+        self._has_ended = False
 
     @property
     def _max_delay_s(self) -> float:
-        return min(self.key_count / _KEYS_PER_DELAY_S, _MAX_DELAY_S)
+        return 0.0 if self._has_ended else min(self.key_count / _KEYS_PER_DELAY_S, _MAX_DELAY_S)
 
     @property
     def interval_s(self) -> float:
@@ -45,6 +50,7 @@ class ReadBackoff:
                 self._next_read_at_s = now_s + random.uniform(0, self.interval_s)
             elif has_succeeded and not is_slow:
                 self._slow_read_count, self._next_read_at_s = self._slow_read_count // 2, -math.inf
+                self._has_ended |= now_s - self._recorded_at_s > _CALM_INTERVAL_S
 
     async def spread_large_reads(self) -> None:
         """Wait for a random time if etcd has been slow, even once."""
