@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from draftmark.catalog.replaced_rows import DELETION_COLUMN, REPLACED_TICK_COLUMN, TICK_COLUMN
+from draftmark.catalog.storage_types import StorageType
 from draftmark.controller.view import TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.estimates import take_groups
@@ -19,12 +20,23 @@ from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import DEFAULT_EFFORT, ModelSet
 from draftmark.model.estimation.surviving_rows import locate_groups
 from draftmark.scan.predicates import list_conjuncts
-from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Interval, Measure, RangeCondition
+from draftmark.sql.aggregation import (
+    Aggregation,
+    And,
+    ColumnKey,
+    GroupEstimates,
+    Interval,
+    Measure,
+    RangeCondition,
+    TextCondition,
+)
 from draftmark.sql.execution.precision import convert_to_floats
 from draftmark.sql.expressions import build_needs_exact_error
 
 _ROWS = Measure("count")
 _OPPOSITE_FUNCTIONS = {"min": "max", "max": "min"}
+_ADDITIVE_FUNCTIONS = frozenset({"count", "sum", "avg"})
+_MAX_RESTRICTED_GROUP_COUNT = 2000  # A condition on more values costs as much as the groups that it omits.
 _STORED_MISS_SHARE = 0.8  # The replaced rows are fewer, so their intervals can afford the larger quantile.
 _ROUNDING_SHARE = 2.0**-44  # Of the magnitude of the terms of a sum.
 _MAX_EXACT_ERROR = 1e-10  # Relative. The models call a sum with less rounding exact.
@@ -248,12 +260,45 @@ class KeyedModelSet(ModelSet):
                 raise
             raise _build_refusal(f"{error.message} in a row that may be replaced, which needs a scan") from None
 
+    def _can_prune_groups(self, aggregation: Aggregation) -> bool:
+        """Return whether an upper bound of a group's stored rows also bounds the measure that ranks it."""
+        if (top := aggregation.top_groups) is None or not self._list_text_keys(aggregation):
+            return False
+        ranked, replaced_set = aggregation.measures[top.measure_index], self.parts[1]
+        if not _ADDITIVE_FUNCTIONS.issuperset(each.function for each in aggregation.measures):
+            return False
+        if ranked.function != "sum" or not ranked.column:
+            return ranked.function == "count"
+        return replaced_set.is_nonnegative(ranked.column)
+
+    def _list_text_keys(self, aggregation: Aggregation) -> list[tuple[int, str]]:
+        """Return the index and the column of each key that is a group column of texts."""
+        return [
+            (index, key.column)
+            for index, key in enumerate(aggregation.group_keys)
+            if key == ColumnKey(key.column)
+            and all(key.column in each.schema.group_columns for each in (self, self.parts[1]))
+            and self.schema.get_column(key.column).storage_type is StorageType.TEXT
+        ]
+
+    def _restrict_to_groups(self, aggregation: Aggregation, groups: GroupEstimates) -> Aggregation:
+        """Return an aggregation that has all rows of `groups`, and omits many other groups if those are few."""
+        if groups.group_count > _MAX_RESTRICTED_GROUP_COUNT:
+            return aggregation
+        conjuncts = list(list_conjuncts(aggregation.predicate))
+        for index, name in self._list_text_keys(aggregation):
+            texts = pc.unique(groups.keys[index])
+            conjuncts.append(
+                TextCondition(name, "in", tuple(texts.drop_null().to_pylist()), False, texts.null_count > 0)
+            )
+        return replace(aggregation, predicate=And(tuple(conjuncts)))
+
     def _estimate_difference(
         self, aggregation: Aggregation, confidence: float, widening: float, effort: Effort
     ) -> GroupEstimates:
         stored_set, replaced_set, conditions = self.parts
         functions = {measure.function for measure in aggregation.measures}
-        unsupported = functions - {"count", "sum", "avg", *_OPPOSITE_FUNCTIONS}
+        unsupported = functions - {*_ADDITIVE_FUNCTIONS, *_OPPOSITE_FUNCTIONS}
         values = [each for each in aggregation.measures if each.function != "count" and not unsupported]
         measures = [_ROWS, *map(_derive_count, aggregation.measures), *values]
 
@@ -267,24 +312,34 @@ class KeyedModelSet(ModelSet):
         is_complete = not any(model.level for model in self.models)  # Its scan reports no rounding.
         request = derive_request(values if is_complete else [], 1 - _STORED_MISS_SHARE)
         request = replace(request, predicate=And((*list_conjuncts(aggregation.predicate), *conditions)))
-        copies = replaced_set.estimate_groups(request, confidence, widening, effort)
-        if not _Side(request, copies).get_count_limits(_ROWS)[1].any():
-            return stored_set.estimate_groups(aggregation, confidence, widening, effort)
-        if unsupported:
-            raise _build_refusal("the models answer only COUNT, SUM, AVG, MIN and MAX")
         stored_request = derive_request(
             [each for each in values if each.function in _OPPOSITE_FUNCTIONS], _STORED_MISS_SHARE
         )
-        groups = stored_set.estimate_groups(stored_request, confidence, widening, effort)
-        stored = _Side(stored_request, groups)
-        replaced = _Side(request, copies, locate_groups(groups, copies))
-        with np.errstate(all="ignore"):
+
+        @np.errstate(all="ignore")
+        def subtract_copies(groups: GroupEstimates, copies: GroupEstimates) -> GroupEstimates:
+            stored, replaced = _Side(stored_request, groups), _Side(request, copies, locate_groups(groups, copies))
             counts = {
                 each: _subtract_counts(stored, replaced, each) for each in stored.intervals if each.function == "count"
             }
             if not is_complete and self.schema.time_column:
                 self._prove_counts(aggregation, groups, counts, effort)
             return _subtract_groups(aggregation, groups, stored, replaced, counts)
+
+        def subtract_own_copies(groups: GroupEstimates, quantile_factor: float) -> GroupEstimates:
+            own_request, own_widening = self._restrict_to_groups(request, groups), widening * quantile_factor
+            return subtract_copies(groups, replaced_set.estimate_groups(own_request, confidence, own_widening, effort))
+
+        if not is_complete and self._can_prune_groups(aggregation):
+            return stored_set.estimate_top_survivors(
+                aggregation, stored_request, confidence, widening, effort, subtract_own_copies
+            )
+        copies = replaced_set.estimate_groups(request, confidence, widening, effort)
+        if not _Side(request, copies).get_count_limits(_ROWS)[1].any():
+            return stored_set.estimate_groups(aggregation, confidence, widening, effort)
+        if unsupported:
+            raise _build_refusal("the models answer only COUNT, SUM, AVG, MIN and MAX")
+        return subtract_copies(stored_set.estimate_groups(stored_request, confidence, widening, effort), copies)
 
     def _prove_counts(
         self, aggregation: Aggregation, groups: GroupEstimates, counts: dict[Measure, _Count], effort: Effort
@@ -296,7 +351,9 @@ class KeyedModelSet(ModelSet):
             return
         searched = GroupEstimates(tuple(key.take(indices) for key in groups.keys), (), len(indices))
         try:
-            search = stored_set.open_survivor_search(replaced_set, aggregation, searched)
+            search = stored_set.open_survivor_search(
+                replaced_set, self._restrict_to_groups(aggregation, searched), searched
+            )
             for measure, count in reversed(counts.items()):
                 if (is_open := count.find_provable_groups()[indices]).any():
                     found = indices[search.find_positive_groups(measure, is_open, effort)]

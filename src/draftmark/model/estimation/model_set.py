@@ -15,9 +15,11 @@ from draftmark.model.estimation.evaluation import Evaluation
 from draftmark.model.estimation.explanation import describe_measures, describe_synopses
 from draftmark.model.estimation.grouping import Grouping
 from draftmark.model.estimation.intervals import compute_quantile
+from draftmark.model.estimation.operands import describe_columns
 from draftmark.model.estimation.sampled_rows import decode_rows
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.surviving_rows import SurvivorSearch
+from draftmark.model.estimation.surviving_top_groups import CopySubtractor, SurvivorEvaluation
 from draftmark.model.estimation.table_view import MergedDictionary, SynopsisView, collect_all_columns
 from draftmark.model.estimation.top_groups import estimate_frequent_values, estimate_top_groups
 from draftmark.scan.aggregate import merge_partials, scan_rows
@@ -92,6 +94,32 @@ class ModelSet:
         groups = estimate_top_groups(evaluation, grouping, top) if top else evaluation.estimate_groups(grouping)
         self.diagnostics = {"read_rows": evaluation.read_row_count}
         return groups
+
+    def is_nonnegative(self, name: str) -> bool:
+        """Return True only if no row has a negative value in the numeric column `name`."""
+        if not all(name in model.synopsis.summaries for model in self.models):
+            return False
+        return not self.models or all(each.minimum >= 0 for each in self._view.get_shared(describe_columns, name))
+
+    def estimate_top_survivors(
+        self,
+        aggregation: Aggregation,
+        request: Aggregation,
+        confidence: float,
+        widening: float,
+        effort: Effort,
+        subtract_copies: CopySubtractor,
+    ) -> GroupEstimates:
+        """See `SurvivorEvaluation`. No copy may have a negative value of the measure that ranks the groups."""
+        self._check_generated_columns(request)
+        view, top = self._view, aggregation.top_groups
+        assert top is not None
+        view.check_columns(request)
+        quantile = widening * compute_quantile(1 - (1 - confidence) * request.miss_rate_share)
+        effort = Effort(*map(float, effort))
+        evaluation = SurvivorEvaluation(view, aggregation, request, quantile, effort, subtract_copies)
+        grouping = Grouping(view, request.group_keys, compile_conditions(view, request.predicate), may_fill_gaps=True)
+        return estimate_top_groups(evaluation, grouping, top)
 
     def open_survivor_search(
         self, replaced: "ModelSet", aggregation: Aggregation, groups: GroupEstimates

@@ -12,19 +12,21 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.estimation.allocation import Effort
-from draftmark.model.estimation.conditions import compile_conditions
+from draftmark.model.estimation.conditions import Conditions, compile_conditions
 from draftmark.model.estimation.evaluation import plan_measure
-from draftmark.model.estimation.grouping import Grouping
-from draftmark.model.estimation.scattered_rows import MatchedRows, collect_rows, share_row_budget
+from draftmark.model.estimation.grouping import Grouping, StratumChoice
+from draftmark.model.estimation.sampled_rows import Operand, evaluate_listed_rows, list_rows_by_synopsis
+from draftmark.model.estimation.scattered_rows import locate_rows, select_base, share_row_budget
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.estimation.table_view import SynopsisView
-from draftmark.model.synopsis.priorities import FRACTIONS
+from draftmark.model.synopsis.priorities import FRACTIONS, LEVELS_PER_OCTAVE, MAX_LEVEL
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure
 from draftmark.sql.arrays import find_rows
 from draftmark.sql.planning.predicate_algebra import ALL_ROWS
 
-_FIRST_ROW_COUNT = 512  # For each cell and synopsis, before a search with the whole budget.
-_STRIDES = (256, 16, 1)  # A large group needs only a few of its rows.
+_EXTRA_LEVEL_COUNT = 2 * LEVELS_PER_OCTAVE  # A row with large values has a smaller weight than its level's.
+_FIRST_ROW_COUNT = 32  # For each cell and synopsis, before a search with the whole budget.
+_STRIDES = (16, 1)  # A large group needs only a few of its rows.
 
 
 def _may_have_copy(times: np.ndarray, weights: np.ndarray, replaced: Sequence[StoredSynopsis]) -> np.ndarray:
@@ -36,6 +38,14 @@ def _may_have_copy(times: np.ndarray, weights: np.ndarray, replaced: Sequence[St
         if len(sampled := stored.rows.times):
             may_have_copy |= sampled.take(sampled.searchsorted(times), mode="clip") == times
     return may_have_copy
+
+
+def _find_min_level(stored: StoredSynopsis, replaced: Sequence[StoredSynopsis]) -> int:
+    """Return a level of `stored` at which most rows have the weight that `_may_have_copy` needs to exclude a copy."""
+    start, end = stored.time_range
+    levels = [each.level for each in replaced if each.time_range[0] <= end and start <= each.time_range[1]]
+    excess = max([0, *(level + _EXTRA_LEVEL_COUNT - stored.level for level in levels if level)])
+    return min(stored.level + excess + -excess % LEVELS_PER_OCTAVE, MAX_LEVEL)  # Reading rounds down to an octave.
 
 
 class SurvivorSearch:
@@ -57,29 +67,44 @@ class SurvivorSearch:
         if filter_ != ALL_ROWS:
             conditions = compile_conditions(view, And((self._predicate, filter_)))
         choices = self._grouping.get_choices(conditions)
-        budgets = share_row_budget(view, choices, effort)
+        budgets, is_exhausted = share_row_budget(view, choices, effort), np.zeros(len(choices), np.bool_)
         for max_row_count, index in itertools.product((_FIRST_ROW_COUNT, np.inf), np.argsort(-budgets)):
-            if not is_open.any():
+            if not len(open_indices := np.flatnonzero(is_open)):
                 break
-            groups, times = np.divmod(self._cells[is_open], self._grouping.time_group_count)
-            groups, positions = np.unique(groups, return_inverse=True)
-            grouping = self._grouping.select_groups(self._grouping.group_ids[groups])
-            row_budget = min(budgets[index], max_row_count * grouping.cell_count)
-            rows = collect_rows(
-                grouping, choices[index], conditions, operand, row_budget, view.schema.time_column or ""
+            if is_exhausted[index]:
+                continue
+            cells = self._cells[open_indices]
+            row_budget = min(budgets[index], max_row_count * len(cells))
+            is_found, is_exhausted[index] = self._search_synopsis(
+                choices[index], cells, conditions, operand, row_budget
             )
-            is_found = self._mark_cells(rows, grouping.cell_count)
-            is_open[np.flatnonzero(is_open)] = ~is_found[positions * grouping.time_group_count + times]
+            is_open[open_indices] = ~is_found
         return is_searched & ~is_open
 
-    def _mark_cells(self, rows: MatchedRows, cell_count: int) -> np.ndarray:
-        is_found = np.zeros(cell_count, np.bool_)
+    def _search_synopsis(
+        self, choice: StratumChoice, cells: np.ndarray, conditions: Conditions, operand: Operand, row_budget: float
+    ) -> tuple[np.ndarray, bool]:
+        """Return the mask of the `cells` with a surviving row, and whether a larger budget would read no more rows."""
+        view, index, grouping = self._view, choice.synopsis_index, self._grouping
+        group_ids = grouping.group_ids[np.unique(cells // grouping.time_group_count)]
+        searched = grouping.select_groups(group_ids)
+        base = select_base(searched, choice)[0] if choice.open_axes else searched
+        if not len(selected := np.flatnonzero(base.find_groups(choice.group_ids) >= 0)):
+            return np.zeros(len(cells), np.bool_), True
+        choice = choice._replace(strata=choice.strata[selected], group_ids=choice.group_ids[selected])
+        min_level = _find_min_level(view.synopses[index], self._replaced)
+        (listed,) = list_rows_by_synopsis(view, [choice], conditions, [row_budget], [min_level])
+        listed, values = evaluate_listed_rows(view, index, listed, conditions, operand)
+        row_cells = locate_rows(grouping, index, listed.rows, listed.indices)
+        is_open = np.zeros(grouping.cell_count, np.bool_)
+        is_open[cells] = True
+        rows = np.flatnonzero((row_cells >= 0) & ~np.isnan(values))
         for stride in _STRIDES:
-            indices = stride * np.flatnonzero(~np.isnan(rows.values[::stride]) & ~is_found[rows.cells[::stride]])
-            if len(indices):
-                may_have_copy = _may_have_copy(rows.ids[indices].view(np.int64), rows.weights[indices], self._replaced)
-                is_found[rows.cells[indices[~may_have_copy]]] = True
-        return is_found
+            rows = rows[is_open[row_cells[rows]]]
+            if len(tested := rows[::stride]):
+                times = listed.rows.decode_times(listed.indices[tested])
+                is_open[row_cells[tested[~_may_have_copy(times, listed.weights[tested], self._replaced)]]] = False
+        return ~is_open[cells], listed.scales.max() * FRACTIONS[min_level] <= 1
 
 
 def locate_groups(groups: GroupEstimates, others: GroupEstimates) -> np.ndarray:
