@@ -177,3 +177,34 @@ The rest mostly copies the losers: corrections of any age touch every page of ev
 - The gateways took 15 cores. A query estimates two model sets, with hard limits and without the pruning of top groups. Three nodes on four cores gave 28 ms.
 - A delta has about three times the bytes a row. The likely causes are that every shard has every lane, and that corrections of any age fill every time bucket.
 - Lookups were about a fifth of a node's samples on three nodes, and merging and coding models a similar share.
+
+## The gateway's cost
+
+The runs of a gateway were copied during `benchmarks.sustained --feed keyed --nodes 3`: 12M stored rows in four runs, and 0.26M copies in three.
+One process answered 200 standard queries from them at the budget of 2M rows, with each variant in turn for each query. The changes were tuned on
+query seed 1, and the table has seed 2, on a loaded host. The roofline is about twice the first row, since the fixed cost of a pass is paid for both sets.
+
+| Each row adds one change | CPU ms a query, three runs | Of which top lanes |
+|---|---|---|
+| The stored models alone | 3.1, 3.2, 3.2 | 1.1 |
+| The difference, as it was | 20.8, 21.2, 21.7 | 12.3 |
+| Top groups are pruned, and only their copies are estimated | 17.1, 16.8, 17.2 | 8.0 |
+| The proof reads only rows that it can verify, 32 for each cell at first | 12.1, 11.9, 12.0 | 5.1 |
+| The proof lists only the searched groups | 11.6, 11.4, 11.4 | 4.7 |
+| Fewer copies of arrays in the subtraction, with equal answers | 10.8, 10.8, 10.8 | 4.4 |
+
+**Pruning.** An upper bound of a group's stored rows also bounds its count, and its sum if no copy is negative. The search compares those bounds with
+the lower bounds of the differences. Where it raises the quantile for its selection, the copies get the same factor.
+
+**The proof** was 42% of estimation, not the 8% above. The replaced sample was the thinner one (levels 20 and 21, against 16 and 19), so a row that was
+read with a small weight could never be verified, and the search then read more rows, with still smaller weights. It now starts two octaves above the
+replaced level. That proves more groups: 19,703 against 19,226. On seed 1, a third octave gained nothing.
+
+**Open.**
+
+- A sum of a column with negative copies, such as delays or costs with refunds, is not pruned. Such a query estimates 18,000 lanes twice, for 50 to 90 ms.
+  The search would need each group's limit of negative copies added to its bounds.
+- `needs_limits` also computes the limits of sums and averages, which the subtraction does not use: a tenth of the remainder.
+- The copies still get a whole budget. Their sample had only 17,000 rows here, so this run could not show its cost.
+- Without saturation, none of 2,250 queries failed, so the refusals of the one-host run were not reproduced.
+- Nodes are unchanged. Reading rows for lookups and copies was 14 to 27% of their samples.

@@ -49,7 +49,7 @@ def test_pruning_keeps_the_groups_that_lead_after_corrections(tmp_path, monkeypa
         for measure in ("COUNT(*)", "SUM(weight)"):
             leaders, group_count = await check_leaders(measure)
             assert leaders == ["1", "2", None] and 0 < group_count < LANE_COUNT / 4
-        assert (await check_leaders("SUM(cost)"))[0][0] == "900"
+        assert await check_leaders("SUM(cost)") == (["900", "1", "2"], 0)
         assert (await check_leaders("COUNT(*)", "weight > 5000"))[0] == []
         moved_lanes = feed.random.integers(1000, LANE_COUNT, len(rows)).astype(str)
         await feed.insert_rows(set_values(rows, lane=moved_lanes).filter((lanes <= 8) & (lanes != 4)))

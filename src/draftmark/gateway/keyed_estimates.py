@@ -3,7 +3,6 @@
 The two sets of models divide the miss rate, and their bounds combine by interval arithmetic.
 """
 
-import dataclasses
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +16,7 @@ from draftmark.controller.view import TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.estimates import take_groups
 from draftmark.model.estimation.allocation import Effort
+from draftmark.model.estimation.answers import wrap_values
 from draftmark.model.estimation.model_set import DEFAULT_EFFORT, ModelSet
 from draftmark.model.estimation.surviving_rows import locate_groups
 from draftmark.scan.predicates import list_conjuncts
@@ -75,7 +75,9 @@ class _Side:
     def _select_groups(self, values: np.ndarray, default: float) -> np.ndarray:
         if self._indices is None:
             return np.ascontiguousarray(values)
-        return np.column_stack([values, np.full(len(values), default, values.dtype)]).take(self._indices, 1)
+        padded = np.full((len(values), values.shape[1] + 1), default, values.dtype)
+        padded[:, :-1] = values
+        return padded.take(self._indices, 1)
 
     def get_floats(self, measure: Measure) -> np.ndarray:
         """Return [(estimate, low, high), group], with NaN for NULL. An estimate without bounds is its only value."""
@@ -83,7 +85,8 @@ class _Side:
         values = np.array([convert_to_floats(each) for each in (interval.estimate, interval.low, interval.high)])
         if np.count_nonzero(~np.isfinite(values)) > sum(each.null_count for each in _list_arrays(interval)):
             raise _build_refusal(f"{measure.function.upper()} of values that are not finite needs a scan")
-        return self._select_groups(np.where(np.isnan(values) & [[False], [True], [True]], values[0], values), np.nan)
+        np.copyto(values[1:], values[0], where=np.isnan(values[1:]))
+        return self._select_groups(values, np.nan)
 
     def get_integers(self, measure: Measure) -> np.ndarray:
         """Like `get_floats`, with 0 for NULL. The caller must not change the result."""
@@ -203,16 +206,25 @@ def _subtract_extremes(stored: _Side, replaced: _Side, measure: Measure) -> Inte
     )
 
 
-def _subtract_measure(stored: _Side, replaced: _Side, measure: Measure, count: _Count) -> Interval:
+def _mask_values(values: pa.Array, is_kept: np.ndarray) -> pa.Array:
+    bits = pa.py_buffer(np.packbits(is_kept, bitorder="little"))  # pa.array() packs them slowly.
+    return pc.if_else(pa.Array.from_buffers(pa.bool_(), len(is_kept), [None, bits]), values, None)
+
+
+def _subtract_measure(
+    stored: _Side, replaced: _Side, measure: Measure, count: _Count, may_be_empty: np.ndarray | None
+) -> Interval:
     if measure.function == "count":
         estimates, lows, highs = count.values
-        lows = lows * count.find_positive_groups() if measure.tests_existence else lows
-        return Interval(*map(pa.array, (estimates, lows, highs)))
+        if measure.tests_existence:
+            lows = lows * count.find_positive_groups()
+        return Interval(*map(pa.array, (estimates, lows if may_be_empty is None else lows * ~may_be_empty, highs)))
     if measure.function in _OPPOSITE_FUNCTIONS:
         arrays = list(_list_arrays(_subtract_extremes(stored, replaced, measure)))
     else:
         subtract = _subtract_sums if measure.function == "sum" else _subtract_averages
-        arrays = [pa.array(each, from_pandas=True) for each in subtract(stored, replaced, measure, count)]
+        values = np.ascontiguousarray(subtract(stored, replaced, measure, count))
+        arrays = [wrap_values(each, ~np.isnan(each)) for each in values]
     has_bounds = count.limits[1] > 0
     may_be_null = has_bounds & ~count.find_positive_groups()
     # As in the models, a value that may be absent must not look exact.
@@ -221,26 +233,24 @@ def _subtract_measure(stored: _Side, replaced: _Side, measure: Measure, count: _
     if measure.function != "sum":
         has_bounds = has_bounds & ~(is_doubtful & has_estimate)
     masks = has_estimate, has_bounds, has_bounds
-    estimate, low, high = (pc.if_else(mask, each, None) for mask, each in zip(masks, arrays, strict=True))
+    pairs = zip(masks, arrays, strict=True)
+    estimate, low, high = (each if mask.all() else _mask_values(each, mask) for mask, each in pairs)
     return Interval(estimate, low, high, may_be_null)
 
 
 def _subtract_groups(
     aggregation: Aggregation, groups: GroupEstimates, stored: _Side, replaced: _Side, counts: dict[Measure, _Count]
 ) -> GroupEstimates:
-    intervals = [
-        _subtract_measure(stored, replaced, each, counts[_derive_count(each)]) for each in aggregation.measures
-    ]
-    limits = {each: counts[_derive_count(each)].limits for each in aggregation.measures if each.function == "count"}
     rows = counts[_ROWS]
     may_be_empty = ~rows.find_positive_groups() if aggregation.group_keys else None
-    for index, measure in enumerate(aggregation.measures):
-        if may_be_empty is not None and measure.function == "count":
-            intervals[index] = dataclasses.replace(
-                intervals[index], low=pc.if_else(may_be_empty, 0, intervals[index].low)
-            )
+    intervals = [
+        _subtract_measure(stored, replaced, each, counts[_derive_count(each)], may_be_empty)
+        for each in aggregation.measures
+    ]
+    limits = {each: counts[_derive_count(each)].limits for each in aggregation.measures if each.function == "count"}
     result = GroupEstimates(groups.keys, tuple(intervals), groups.group_count, may_be_empty, limits=limits)
-    return take_groups(result, np.flatnonzero(rows.limits[1] > 0)) if aggregation.group_keys else result
+    is_kept = rows.limits[1] > 0
+    return take_groups(result, np.flatnonzero(is_kept)) if aggregation.group_keys and not is_kept.all() else result
 
 
 class KeyedModelSet(ModelSet):
