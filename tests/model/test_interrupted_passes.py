@@ -8,6 +8,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.estimation import passes
 from draftmark.model.estimation.model_set import ModelSet
+from draftmark.model.estimation.time_extents import EXTENT
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, Or, RangeCondition
 from tests.model.model_helpers import SCHEMA, generate_rows
 from tests.model.model_sets import sample_model
@@ -38,6 +39,6 @@ def test_timeout_between_scans_is_raised_and_leaks_nothing(monkeypatch, failing_
     tracemalloc.start()
     try:
         first_bytes = count_bytes_after_queries(10)
-        assert count_bytes_after_queries(100) - first_bytes < 100 * passes.WINDOW.itemsize
+        assert count_bytes_after_queries(100) - first_bytes < 100 * EXTENT.itemsize
     finally:
         tracemalloc.stop()
