@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 LAG_TIMEOUT_S = 20.0
 _RETURN_TIMEOUT_S = 3.0
+_SHARDS_PER_TIMEOUT_S = 250  # A busy controller needs seconds to call thousands of shards.
 _LOOKUP_TIMEOUT_S = 2.0  # How long other tables wait for the lookups of a table's primary keys.
 
 TableCounts = dict[str, int | None]  # See CloseTickResponse.
@@ -82,7 +83,8 @@ class DeltaCollector:
             await self._context.topology.refresh()  # The rows may have columns, or tables, that the cache lacks.
         while True:
             end = Cut(tick, {key: self._get_lagging_tick(start, key) for key in shard_ids if key not in row_counts})
-            deadline_s = max(lag_deadline_s, time.monotonic() + _RETURN_TIMEOUT_S)
+            min_timeout_s = max(_RETURN_TIMEOUT_S, len(shard_ids) / _SHARDS_PER_TIMEOUT_S)
+            deadline_s = max(lag_deadline_s, time.monotonic() + min_timeout_s)
             uncounted = _find_uncounted_starts(manifest, start, end, row_counts)
             scheduled = await gather_or_cancel(
                 scheduler.run_jobs(self._list_deltas(manifest, index, start, end, row_counts, uncounted), deadline_s)
@@ -91,9 +93,10 @@ class DeltaCollector:
             jobs = [job for table_jobs in scheduled for job in table_jobs.values()]
             # A missing delta is a fault of its table alone, unless one of its shards has stopped answering too.
             suspect_ids = {key for job in jobs if not job.get_model().file for key in job.request.shard_ids}
-            timeout_s = max(lag_deadline_s - time.monotonic(), _RETURN_TIMEOUT_S)
+            timeout_s = max(lag_deadline_s - time.monotonic(), min_timeout_s)
             results = await gather_or_cancel(self._close_shard(key, tick, tick, timeout_s) for key in suspect_ids)
-            if None not in results:
+            # Among thousands of shards one is often late. A delta that has finished meanwhile has its rows anyway.
+            if None not in results or all(job.get_model().file for job in jobs):
                 timer.log_stages("deltas")
                 return end, scheduled, uncounted
             await cancel_tasks(job.task for job in jobs)
