@@ -127,6 +127,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [The benchmark harness](benchmark-harness.md)
 - [The baseline](baseline.md)
 - [Runs on many machines](scale.md)
+- [1,000 hosts with the synopses of 0.5.0](thousand-hosts.md)
 - [Fault testing on real processes](fault-testing.md)
 - [Fault measurements of earlier versions](fault-measurements.md)
 - [Cut links and slow disks on twelve machines](faults-on-twelve-machines.md)
