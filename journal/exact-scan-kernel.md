@@ -102,10 +102,34 @@ The passes by lanes first applied to large row blocks too, and slowed them from 
 
 **The targets against ClickHouse are still missed;** docs/benchmarks.md has the figures. What remains, by size:
 
-1. Unflushed row blocks took 30% of a node's scan samples just after a load. They have no time bounds, and decode to Arrow.
+1. Unflushed row blocks took 30% of a node's scan samples just after a load. They had no time bounds (see the next section), and decode to Arrow.
 2. A query without `as_of` waits for a tick, which takes 15 ms of CPU and about 10 ms, and at least 25 ms after the last one. A linearizable
    check that no shard has newer rows could replace it, but only on an idle cluster.
 3. Python takes a quarter of a scan, about 1 ms for each segment, and no line of it over 1%.
+
+## Time bounds of row blocks
+
+Just after a load of 10M `freight` rows, unflushed row blocks took 54% of the nodes' scan samples. Every read decoded the times of every block.
+Now the first read with a time range stores each block's bounds in memory. Later reads skip the blocks outside the range, and decode no times of
+those inside it, unless they lie between two undecided ones. The write path and the formats are unchanged. The first read decodes the times of undecided blocks twice.
+
+The workload is 60 standard queries on 900,000 rows in blocks, read and aggregated in one thread. The old and the new code took each query in turn, for
+three rounds after one that compared all selected rows and filled the bounds. The ratios are old over new thread CPU time.
+
+| Change | `freight` | `payments` | Result |
+|---|---|---|---|
+| Time bounds, blocks of 150,000 rows, seed 417 | 1.33 to 1.40 | 1.39 to 1.41 | Kept: 12.4 to 13.6 ms became 8.9 to 10.1 on `freight` |
+| The same with blocks of 5,000 rows | 1.42 | 1.59 to 1.65 | |
+| Time bounds, blocks of 150,000 rows, seed 5 | 1.31 to 1.33 | 1.35 to 1.40 | The baseline of the next rows, which are cumulative |
+| `take` instead of indexing, and no flags without NULLs | 1.32 to 1.34 | 1.38 to 1.44 | Dropped: within the noise |
+| Later conditions match only the remaining rows, below 1/8 | 1.35 to 1.37 | 1.42 to 1.45 | Dropped: 2% for a second path |
+| Runs of 2**17 rows instead of 2**19, for the cache | 1.24 to 1.29 | 1.36 to 1.43 | Dropped: slower |
+
+The gain needs times that follow arrival. With the bounds, on 20M rows of `payments` just after a load, blocks take 28% of the scan samples (11% in
+`decode_column`), and the copy from the page cache 21%. Footers and opening files take about 3% each, so caching them was not tried. The next step for blocks
+is a kernel that filters and adds them while packed.
+
+RUNS
 
 ## Fetching large results
 
