@@ -129,7 +129,9 @@ The gain needs times that follow arrival. With the bounds, on 20M rows of `payme
 `decode_column`), and the copy from the page cache 21%. Footers and opening files take about 3% each, so caching them was not tried. The next step for blocks
 is a kernel that filters and adds them while packed.
 
-RUNS
+**Both targets are still missed.** In two runs with seed 417, at a load of 15 to 34 on 32 cores, the mean CPU was 0.89 and 0.88 of ClickHouse's on `payments`,
+0.77 and 0.73 on `freight`, and 1.23 and 1.29 on `shipments_2`. The median latency was 1.10 to 1.24 of ClickHouse's. The old code was not run on a cluster
+beside it, so the difference from the figures of seed 92 (0.9 to 1.2, and 1.1 to 1.8) also includes the seed and the host's load.
 
 ## Fetching large results
 
