@@ -132,6 +132,7 @@ is a kernel that filters and adds them while packed.
 **Both targets are still missed.** In two runs with seed 417, at a load of 15 to 34 on 32 cores, the mean CPU was 0.89 and 0.88 of ClickHouse's on `payments`,
 0.77 and 0.73 on `freight`, and 1.23 and 1.29 on `shipments_2`. The median latency was 1.10 to 1.24 of ClickHouse's. The old code was not run on a cluster
 beside it, so the difference from the figures of seed 92 (0.9 to 1.2, and 1.1 to 1.8) also includes the seed and the host's load.
+A third run, of `payments` alone, gave 0.66 of the CPU and 0.93 of the latency, but only because ClickHouse slowed to 213 ms of CPU; Draftmark took 141.
 
 ## Fetching large results
 
