@@ -200,6 +200,11 @@ the lower bounds of the differences. Where it raises the quantile for its select
 read with a small weight could never be verified, and the search then read more rows, with still smaller weights. It now starts two octaves above the
 replaced level. That proves more groups: 19,703 against 19,226. On seed 1, a third octave gained nothing.
 
+**On three nodes and four cores** (`--rate 15 --ingest-rate 100000 --rows 6e6 --duration 150 --seed 5`, one run each, with other commits between them),
+the median fell from 21.3 to 13.6 ms, that of top lanes from 94 to 24, and the p99 from 316 to 254. The gateways' CPU hardly changed: 35.4 and 34.7 ms a query.
+At this rate it includes 0.1 to 0.2 cores of building runs. The second run also had a budget of 8.0M against 6.7M, and 114 refinements against 64.
+The run on 32 cores was not repeated.
+
 **Open.**
 
 - A sum of a column with negative copies, such as delays or costs with refunds, is not pruned. Such a query estimates 18,000 lanes twice, for 50 to 90 ms.
