@@ -168,6 +168,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [The first result on `ad_bids`](ad-bids-first-result.md)
 - [Benchmarks of the mixtures](benchmarks-of-the-mixtures.md)
 - [The first result on `cdn_requests`](cdn-requests-first-result.md)
+- [The first result on `mobile_usage`](mobile-usage-first-result.md)
 - [Raising the settled certified share](certified-share.md)
 - [Scanning live deltas](delta-scans.md)
 - [The mixture's error model](error-model.md)

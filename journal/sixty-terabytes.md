@@ -40,6 +40,29 @@ The changes were not measured separately. The estimator also became faster betwe
 On seed 11, which no tuning used, the result is 96.1 / 83.9 and 46.7; [the benchmarks](../docs/benchmarks.md#60-tb) divide it by age. The
 sample alone was not scored.
 
+## Bins for the small lanes
+
+Commit 503a77c3 gave the strata whose steps have under 12 bins a *base resolution* of 12 bins in about 12 buckets a plan, from the traffic that the gateways' limit
+leaves unused. **It was removed again:** it gains 13 points by lane, which still misses 80, and takes a certified share below its required 95.
+
+| Seed 7, budget 20M | Lanes with bins, newest plan | Files, GB | Gateway, GB | Certified: 0.1%+ / 0.01%+ | By lane, within 2% |
+|---|---|---|---|---|---|
+| Before [the new regression](error-regression.md) | 2,100 | | 6.4 | 95.7 / 83.2 | 41.8 |
+| **With it** | 2,100 | 1.29 | 6.4 | 95.7 / 83.1 | 43.9 |
+| ... and the base resolution | 9,400 | 1.43 | 6.9 | 94.9 / 82.1 | 57.2 |
+| ... and files of up to 48M grid values instead of 24M | Not recorded | 1.62 | 7.0 | 95.7 / 78.3 | 55.9 |
+
+On seed 8867, which no tuning used, the product has 95.6 / 86.8 and 46.3, in 8.2 GB. The gateway's memory is not what limits these:
+
+- **A file's grids are dense in time.** Late rows are 1% of `freight`, but give a window of three minutes the buckets of 12 hours. With the base resolution, a window
+  of the newest plan had 22M to 28M values, and one of the plan before had 134M. Coarsening them to the file's limit then took the largest lanes' bins.
+- A larger limit needs more memory in every merger. Its larger files also made the gateway merge half of the rows into one run, whose sample then halved.
+- A plan's duration is extrapolated from the newest 4 billion rows, late ones included. The base buckets of two consecutive plans were 2 and 24 hours wide.
+- **The simulation probably cannot show 80.** The median scored lane has about 700 matching generated rows in a day. Their Poisson noise in the cut bins and buckets alone is
+  about 1.6% of a count, and more of a heavy-tailed sum (computed). Ten times the generated rows would take about two hours of CPU.
+
+So the next steps are sparse buckets for late rows, a division of the gateway's budget by the runs' rows, and a larger simulation.
+
 ## What remains
 
 - **The figure by lane misses by far.** The lanes with 95% of the rows are about 10,000, and the smallest have about 100 sampled rows a day.
