@@ -76,6 +76,9 @@ Certified share of `shapes` on one settled model, with the same 300 queries:
 Under ingest, it went from 77.8 to 79.9% (seed 12), and with a third of the budget from 81.2 to 78.6% (seed 7). So 85% is missed, on shapes that are easier
 than the ad hoc mix. Sets are nearly free, but a measure takes sampled rows and grid values from the queries that do not read it.
 
+At 08cefdc9, with the new seed 8867 and both workloads at once on six cores, `week` went from 35.9 to 63.0%, and `shapes` from 79.1 to 78.7%. Learning raised
+the product from 52 to 84%, but lowered three categories from 45 to 23%, and a range with a category from 50 to 31%. **On this seed, learning gains no certified share.**
+
 Not built:
 
 - Omit learned values from files, and compute them from the sampled rows when a run is laid out. That should restore the sampling rate.
