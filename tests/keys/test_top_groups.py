@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
+from draftmark.gateway.effort import EffortController
 from draftmark.model.estimation.surviving_top_groups import SurvivorEvaluation
 from tests.keys.feed import list_misses, list_rows, run_feed
 
@@ -55,5 +56,27 @@ def test_pruning_keeps_the_groups_that_lead_after_corrections(tmp_path, monkeypa
         await feed.insert_rows(set_values(rows, lane=moved_lanes).filter((lanes <= 8) & (lanes != 4)))
         for measure in ("COUNT(*)", "SUM(weight)"):
             assert (await check_leaders(measure))[0] == ["4", "9", "10"]
+
+    run_feed(tmp_path, scenario)
+
+
+def test_a_busy_gateway_lists_a_top_group_after_all_stored_leaders_are_replaced(tmp_path, monkeypatch):
+    """Such a gateway first estimates only the three largest stored groups."""
+    monkeypatch.setattr(
+        EffortController, "limit_effort", lambda _, effort, *__: effort._replace(max_contender_count=50)
+    )
+
+    async def scenario(feed):
+        await feed.create_table(options="time_column = 't'")
+        rows = feed.generate_rows(100_000, 0)
+        ids = rows["id"].to_numpy()
+        lanes, is_wrong = np.where(ids % 100 == 50, 0, 1 + ids // 100), ids % 100 < 9
+        await feed.insert_rows(
+            rows.set_column(3, "lane", pa.array(np.where(is_wrong, -1 - ids % 3, lanes).astype(str)))
+        )
+        await feed.insert_rows(rows.set_column(3, "lane", pa.array(lanes.astype(str))).filter(is_wrong))
+        sql = "SELECT lane, COUNT(*) FROM events GROUP BY lane ORDER BY 2 DESC LIMIT 1"
+        actual = list_rows(await feed.run_sql(sql, "model", min_watermark=feed.watermark))
+        assert [(row[0].estimate, row[1]) for row in actual] == [("0", (1000, 1000, 1000))]
 
     run_feed(tmp_path, scenario)

@@ -77,6 +77,8 @@ def _find_table_extreme(view: SynopsisView, aggregation: Aggregation, measure: M
 
 
 class Evaluation:
+    subtracts_copies = False  # Whether the estimates omit replaced rows, which `view` still has.
+
     def __init__(self, view: SynopsisView, aggregation: Aggregation, quantile: float, effort: Effort) -> None:
         self.view, self.aggregation, self.quantile, self.read_row_count = view, aggregation, quantile, 0.0
         self._known: dict[Measure, Interval] = {}

@@ -15,6 +15,8 @@ CopySubtractor = Callable[[GroupEstimates, float], GroupEstimates]
 class SurvivorEvaluation(Evaluation):
     """Evaluates `aggregation` without the replaced rows, from the estimates of `request` for all stored rows."""
 
+    subtracts_copies = True
+
     def __init__(
         self,
         view: SynopsisView,

@@ -38,6 +38,7 @@ _LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals. A further 1 covers in
 _MAX_SCREEN_COUNT = 2
 _SCREEN_SHARE = 0.2  # Of the last top group's total. It is the screen's bound for a group without sampled rows.
 _SCREEN_BUDGET_SHARE = 0.3
+_SURVIVING_SHARE = 0.5  # Of an omitted group's guess. A keyed table is folded once a quarter of its rows are replaced.
 _MODEL_SHARE = 0.2  # Of the guess of a screened group. It orders those with equal sampled totals.
 
 
@@ -145,12 +146,18 @@ def _estimate_likely_leaders(
     limits: np.ndarray,
     guesses: np.ndarray,
     contender_count: int,
-) -> GroupEstimates:
-    """Omit all but the groups with the largest `guesses`, and allow for that selection in the intervals."""
-    count = _CANDIDATE_FACTOR * top.group_count
+) -> GroupEstimates | None:
+    """Omit all but the groups with the largest `guesses`, and allow for that selection in the intervals.
+
+    Return None if those guesses were of rows that a primary key has replaced.
+    """
+    count, quantile = _CANDIDATE_FACTOR * top.group_count, evaluation.quantile
     others, candidates = np.split(guesses.argpartition(-count), [-count])
-    evaluation.quantile = shrink_miss_rate(evaluation.quantile, count / contender_count)
+    evaluation.quantile = shrink_miss_rate(quantile, count / contender_count)
     groups = evaluation.estimate_groups(grouping.select_groups(grouping.group_ids[np.sort(candidates)]))
+    if evaluation.subtracts_copies and _find_leaders(groups, top)[0].min() < _SURVIVING_SHARE * guesses[others].max():
+        evaluation.quantile = quantile
+        return None
     return replace(groups, selection_error=_compute_selection_error(groups, top, limits[others].max()))
 
 
@@ -178,10 +185,13 @@ def estimate_top_groups(evaluation: Evaluation, grouping: Grouping, top: TopGrou
         limits, guesses = np.fmin(limits, highs), totals + _MODEL_SHARE * (guesses - totals)
         threshold, previous_threshold = find_rank_value(totals, top.group_count), threshold
     is_new, parts = ~(limits < min(_GUESS_SHARE * threshold, find_rank_value(limits, top.group_count))), []
-    is_done = is_new
+    is_done, max_contender_count = is_new, max(evaluation.effort.max_contender_count, count)
     while is_new.any():
-        if (contender_count := np.count_nonzero(is_done)) > max(evaluation.effort.max_contender_count, count):
-            return _estimate_likely_leaders(evaluation, grouping, top, limits, guesses, int(contender_count))
+        if (contender_count := int(np.count_nonzero(is_done))) > max_contender_count:
+            likely = _estimate_likely_leaders(evaluation, grouping, top, limits, guesses, contender_count)
+            if likely is not None:
+                return likely
+            max_contender_count = np.inf
         parts.append(evaluation.estimate_groups(grouping.select_groups(grouping.group_ids[is_new])))
         groups = concatenate_groups(parts)
         is_new = ~(is_done | (limits < _find_leaders(groups, top)[1].min()))
