@@ -151,7 +151,7 @@ timeout changed, and neither did `scripts` or `.ci`. Added tests and renamed par
 
 ## The third round on speed
 
-Every change to an existing test after 517aabac, checked by someone who wrote none. No assertion had to be restored, and no seed or row count changed.
+Every change to an existing test between 517aabac and a141ab3b, checked by someone who wrote none. No assertion had to be restored, and no seed or row count changed.
 Added tests, added cases, and renamed modules, classes and parameters are omitted.
 
 | Test | Change | As strict? |
@@ -166,6 +166,8 @@ Added tests, added cases, and renamed modules, classes and parameters are omitte
 | `cluster/test_kernel_signatures` | Checks `run_rounds`, not `bound_cells` | Yes: it is the kernel that Python calls now. |
 | `store/test_writer` | A new test expects unchanged size limits | Yes: their doubling was reverted. |
 | `views/test_isolation` | Also shortens the new `MAX_PREFETCH_TIMEOUT_S` | Yes: no assertion changed. |
+| `views/test_job_slots` | 1,000 hosts need 7 slots, not 15 | Yes: the constant halved, since 15 rebuilds delayed the deltas. |
+| `model/test_interrupted_passes` | `EXTENT` replaces `WINDOW` | Yes: the same limit. It had failed since that rename (13c4568a). |
 
 ### The checker's rule for few cells
 
@@ -183,6 +185,7 @@ so both conditions could be deleted unnoticed. Each now has a case on either sid
 | The guess of a column's magnitude | No. It scales the predictor's prior and the regression. The bound on a residual follows from the coefficients that are used. |
 | Proofs of a keyed table's groups | The rule "twice as far from 0 as the bound" now only selects the groups to search. A proof is a hard limit or a sampled row. |
 | A keyed table's uniform numbers | They are a hash of the sequence number and the table's random id, so `OPTIMIZE TABLE` draws no new ones. The bounds of the two sets subtract linearly, which needs no independence. |
+| Pruning a keyed table's top groups | No. Stored rows bound the survivors only for counts, and for sums whose replaced values have an exact minimum of at least 0. |
 | Replaced witnesses, late key lookups, the wait for gateways | No clock decides an answer: they compare revisions and ticks, and a timeout leads to a refusal or a later load. |
 
 `vulture` found no unused function. Of 17 repeated passages, three were logic, and are merged; the others are imports, options and assignments of fields.
