@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
-from draftmark.gateway.effort import EffortController
+from draftmark.gateway import sources
 from draftmark.model.estimation.surviving_top_groups import SurvivorEvaluation
 from tests.keys.feed import list_misses, list_rows, run_feed
 
@@ -62,9 +62,7 @@ def test_pruning_keeps_the_groups_that_lead_after_corrections(tmp_path, monkeypa
 
 def test_a_busy_gateway_lists_a_top_group_after_all_stored_leaders_are_replaced(tmp_path, monkeypatch):
     """Such a gateway first estimates only the three largest stored groups."""
-    monkeypatch.setattr(
-        EffortController, "limit_effort", lambda _, effort, *__: effort._replace(max_contender_count=50)
-    )
+    monkeypatch.setattr(sources, "FULL_EFFORT", sources.FULL_EFFORT._replace(max_contender_count=50))
 
     async def scenario(feed):
         await feed.create_table(options="time_column = 't'")
