@@ -151,7 +151,7 @@ timeout changed, and neither did `scripts` or `.ci`. Added tests and renamed par
 
 ## The third round on speed
 
-Every change to an existing test between 517aabac and a141ab3b, checked by someone who wrote none. No assertion had to be restored, and no seed or row count changed.
+Every change to an existing test between 517aabac and c98837ac, checked by someone who wrote none. No assertion had to be restored, and no seed or row count changed.
 Added tests, added cases, and renamed modules, classes and parameters are omitted.
 
 | Test | Change | As strict? |
@@ -168,6 +168,7 @@ Added tests, added cases, and renamed modules, classes and parameters are omitte
 | `views/test_isolation` | Also shortens the new `MAX_PREFETCH_TIMEOUT_S` | Yes: no assertion changed. |
 | `views/test_job_slots` | 1,000 hosts need 7 slots, not 15 | Yes: the constant halved, since 15 rebuilds delayed the deltas. |
 | `model/test_interrupted_passes` | `EXTENT` replaces `WINDOW` | Yes: the same limit. It had failed since that rename (13c4568a). |
+| `keys/test_top_groups` | Limits the contenders in `FULL_EFFORT`, not in `limit_effort` | Stricter: its long timeout had exempted it from the limit. No assertion changed. |
 
 ### The checker's rule for few cells
 
