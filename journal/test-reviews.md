@@ -186,7 +186,7 @@ so both conditions could be deleted unnoticed. Each now has a case on either sid
 | The guess of a column's magnitude | No. It scales the predictor's prior and the regression. The bound on a residual follows from the coefficients that are used. |
 | Proofs of a keyed table's groups | The rule "twice as far from 0 as the bound" now only selects the groups to search. A proof is a hard limit or a sampled row. |
 | A keyed table's uniform numbers | They are a hash of the sequence number and the table's random id, so `OPTIMIZE TABLE` draws no new ones. The bounds of the two sets subtract linearly, which needs no independence. |
-| Pruning a keyed table's top groups | No. Stored rows bound the survivors only for counts, and for sums whose replaced values have an exact minimum of at least 0. |
+| Pruning a keyed table's top groups | No. Stored rows bound the survivors only for counts, and for sums whose replaced values have an exact minimum of at least 0. **This review missed a wrong answer there**, which a test under load found: a busy gateway listed no leader once corrections had removed the likely ones (fixed in 1cdb4bca). The fix's factor of 0.5 decides only which groups are estimated; `selection_error` still follows from the omitted groups' limits. |
 | Replaced witnesses, late key lookups, the wait for gateways | No clock decides an answer: they compare revisions and ticks, and a timeout leads to a refusal or a later load. |
 
 `vulture` found no unused function. Of 17 repeated passages, three were logic, and are merged; the others are imports, options and assignments of fields.
