@@ -25,7 +25,6 @@ from draftmark.bench.query_mix import draw_queries
 from draftmark.bench.scoring import score_answer
 from draftmark.bench.suite_job import MAX_STRATUM_SIZE
 from draftmark.bench.target import Target, fetch_table_sizes, start_workers, wait_for_start
-from draftmark.client import connect
 from draftmark.client.answer import decode_answer
 from draftmark.errors import DraftmarkError
 
@@ -178,12 +177,12 @@ def score_answers(
         if time.monotonic() > deadline_s:
             return None
         try:
-            with connect(target.urls[index % len(target.urls)], target.token, ca_file=target.ca_file) as client:
+            with target.rotate_urls(index).connect_client() as client:
                 answer = client.query(query.sql, mode=mode)
             if answer.status == "partial":
                 print(f"query {index} has a partial answer")
                 return None
-            with exact_target.connect_client() as client:
+            with exact_target.rotate_urls(index).connect_client() as client:
                 truth = fetch_truth(client, query, answer.watermark)
         except DraftmarkError as error:
             print(f"query {index} failed: {error}")
