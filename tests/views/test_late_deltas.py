@@ -1,13 +1,16 @@
-"""A tick whose delta is late asks its shards again, and omits those that no longer answer."""
+"""A late delta: its tick omits the shards that no longer answer, and another merger takes over from a slow one."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
+from draftmark.controller import delta_jobs
 from draftmark.controller.deltas import DeltaCollector
 from draftmark.controller.view import Cut, ViewManifest
+from draftmark.storage.model_transfer import SuspectNodes
 
 
 @pytest.mark.parametrize(("has_delta_finished", "expected_lagging_ids"), [(True, set()), (False, {1})])
@@ -31,3 +34,23 @@ def test_a_silent_shard_discards_only_an_unfinished_delta(has_delta_finished, ex
     collector._list_deltas = lambda manifest, index, start, end, *_: set(shard_ids) - end.lagging_ticks.keys()
     end = asyncio.run(collector.collect_deltas(ViewManifest(), Cut(1), 2, shard_ids))[0]
     assert end.lagging_ticks.keys() == expected_lagging_ids
+
+
+@pytest.mark.parametrize(
+    "is_large",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a large delta is never hedged"))],
+)
+async def test_a_slow_merger_is_replaced(monkeypatch, is_large):
+    """The first merger takes 1,000 iterations of the event loop, and a hedge starts within a few."""
+    monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 0.0)
+
+    async def build_delta(request, node_id):
+        for _ in range(1000 if node_id == "slow" else 0):
+            await asyncio.sleep(0)
+        return node_id
+
+    context = SimpleNamespace(node_config=SimpleNamespace(node_id="fast"))
+    scheduler = delta_jobs.DeltaScheduler(context, SuspectNodes(), mock.Mock(), 0)
+    scheduler._build_delta = build_delta
+    job = delta_jobs.DeltaJob(SimpleNamespace(schema=SimpleNamespace(table_id="table"), is_large=is_large))
+    assert await scheduler._run_job(job, ["slow"], math.inf) == "fast"
