@@ -38,9 +38,9 @@ def test_a_silent_shard_discards_only_an_unfinished_delta(has_delta_finished, ex
 
 @pytest.mark.parametrize(
     "is_large",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a large delta is never hedged"))],
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not hedged"))],
 )
-async def test_a_slow_merger_is_replaced(monkeypatch, is_large):
+def test_a_slow_merger_is_replaced(monkeypatch, is_large):
     """The first merger takes 1,000 iterations of the event loop, and a hedge starts within a few."""
     monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 0.0)
 
@@ -53,4 +53,4 @@ async def test_a_slow_merger_is_replaced(monkeypatch, is_large):
     scheduler = delta_jobs.DeltaScheduler(context, SuspectNodes(), mock.Mock(), 0)
     scheduler._build_delta = build_delta
     job = delta_jobs.DeltaJob(SimpleNamespace(schema=SimpleNamespace(table_id="table"), is_large=is_large))
-    assert await scheduler._run_job(job, ["slow"], math.inf) == "fast"
+    assert asyncio.run(scheduler._run_job(job, ["slow"], math.inf)) == "fast"
