@@ -114,3 +114,83 @@ Ported tests that no earlier run on synopses had included found three more defec
 
 On real clusters of 3 and of 48 nodes, all 30 scripts that reproduce wrong model answers of earlier versions passed at b8c108f,
 as did the reports of excluded extremes, trimmed tails and timeouts: 1 of their 148 intervals in `model` mode missed.
+
+## On the final estimator
+
+Everything in this section ran at a141ab3b. It found no systematic miss.
+
+### Each known case
+
+Each named test passed. None is an expected failure.
+
+| Miss of 0.4.0 | Test in `tests/model`, or run |
+|---|---|
+| One group's interaction of two filters | `test_key_interactions`: `nonlinear_interaction_of_a_single_key`, with the effect 0.05 |
+| A small cell that mostly fails a filter | `test_unmeasured_structure`: `small_cell_whose_rows_mostly_fail...` |
+| Hourly counts under a daily timetable | `test_tariffs_and_timetables`: `hourly_counts_of_a_lane_that_runs_once_a_day` |
+| A tariff step inside a bin | `test_tariffs_and_timetables`: `average_of_a_weight_class_with_its_own_tariff` |
+| Hours of the day; integer join keys | `test_scattered_filters`: `hours_of_a_daily_cycle...`, `hours_by_key...`, `join_on_integer_keys...`, `join_on_sparse_integer_keys` |
+| An incident within the noise | `test_incidents`: `one_key_holds_the_incident_of_an_excluded_value`, with the excess 20 |
+| Extreme durations | `test_rare_rows`: `average_allows_for_unsampled_extreme_differences` |
+| Rare small divisors | `test_rare_rows`: `quotient_allows_for_new_and_for_computed_small_divisors`. A computed divisor that may be 0 needs a scan. |
+| A small cell that one row dominates | `test_excluded_extremes`: `totals_by_lane_cover[draw_dominant_rows]` |
+| A carrier of `many_to_many`: 8,972 [8,696, 9,256] for 10,628 | No test, and [its query was not recorded](interval-survey.md). That job, with its seed, rows, state and 64 hosts, now has no gross miss in 740 queries, and covers 99.6% per query. |
+| Excluded placeholders and refunds; trimmed heavy tails | `test_excluded_extremes`: `totals_by_lane_cover`, with the other two distributions |
+| Excluded timeouts | `test_excluded_extremes`: `daily_averages_without_the_timeouts_cover` |
+| A moving threshold, in total and by fleet; one fleet's strike | Both tests of `test_changes_in_time` |
+| 32 queries that missed on two tables of grocery deliveries, of 10M and 20M rows | No test. Two draws of each state cover 99.7% of 38,240 cells, and 99.3% of those with 10,000+ rows, without a gross miss. The average that was 58.87 [58.31, 59.42] for 60.54 is 60.36 [59.63, 60.99]. |
+
+On real clusters of 3 and of 48 nodes, the 30 scripts of earlier wrong answers passed again. So did the reports of excluded extremes,
+trimmed tails and timeouts: none of their 148 intervals in `model` mode missed.
+
+### What `test_redraws.py` covers
+
+It passes. It has 11 queries of `COUNT`, `SUM` and `AVG`, 100 draws, and three efforts: early stopping, a tight budget and neither.
+Its states are settled and streaming on 3 hosts, and streaming on 500. Offline, the host count only selects the format for up to
+32 hosts or for more, so 3 hosts stand for 1. **It has no settled state on 500 hosts, and no effort with a `row_price`,** which a busy gateway sets.
+
+Its assertions also passed once on 1 host in both states, and settled on 500. A further run had 100 other draws, and two more
+efforts from `reduce_budget`, which read 3 to 17% of the rows that the unlimited effort reads:
+
+| Highest miss rate in %: of a query; of one of the 192 cells | The test's efforts | With a `row_price` |
+|---|---|---|
+| 1 host, settled | 2.0; 5 | 1.3; 3 |
+| 1 host, streaming | 2.8; 4 | 1.0; 4 |
+| 500 hosts, settled | 1.8; 5 | 1.3; 5 |
+| 500 hosts, streaming | 2.3; 5 | 1.1; 4 |
+
+### The constants that coverage depends on
+
+The first audit read only `model/estimation`. This one went through the declared constants there, in `sql/execution` and in
+`gateway/keyed_estimates.py`. Those not listed here choose a rate, a prediction, an estimate or a path, or only widen or refuse.
+
+| Constant | Dependence |
+|---|---|
+| `MISS_RATE_SAFETY_FACTOR`, 2 | The stated factor |
+| `projection._MAX_CONTENDER_RATIO`, 3 | Selected groups. [It follows from that factor](independent-test-synopses.md#intervals-of-selected-groups), as the solution of (r + 1) / 4 = 1. |
+| `executor._MIN_SHARE_REDUCTION`, 2 | Nested selections stop repeating at up to twice the miss rate that their contenders call for. Only measurements support that: `test_planted_finds.py` passes, and outer selections cover 99.05% or more in each band [on clusters](independent-test-cluster-answers.md#on-the-final-estimator). |
+| `_NOISE_LIMIT`, 6 | It fails with a probability under 2e-8. |
+| `_NEGLIGIBLE_ROUNDING` and `_MAX_EXACT_ERROR`, 1e-10 | An "exact" float sum can be off by that share. |
+| `UNIT_ROUNDOFF`, the rounding shares 2^-47 and 2^-44, `_INTEGER_TOLERANCE`, `_LIMIT_MARGIN` | Allowances for float64 rounding |
+| The standard error of the library's HyperLogLog sketch | Distinct counts of identifiers |
+
+`_STORED_MISS_SHARE` divides the miss rate between two sets of rows, so any value keeps the rate.
+
+### The suite
+
+`bench suite --rows 1e6 --wide-rows 5e5 --attack-rows 5e5 --seed 76243 --queries 300` ran once. A start with seed 5309 was stopped after a minute,
+before any result was read, because the mixtures' survey had used that seed. **The run exits with status 1.** None of its 564 significance tests fails, and 55 of 56
+tables and states hold. The other is `attack_sentinels`, settled: its `own` mix covers 94.6% with 10,000+ rows, and 88.8% with 100,000+, against a limit of 95%.
+
+That is chance. `COUNT(*) WHERE pressure < 1e6` was [486,164, 498,875] for 499,992, and the mix asks for it under many time ranges that
+hold most or all of the same rows. The same rows and queries were then answered from 200 new samples:
+
+| | Result |
+|---|---|
+| The mix's mean coverage, with 10,000+ and 100,000+ rows | 99.39%; 99.32% |
+| Misses of that count | 2 of 200 |
+| Misses of the worst of 681 cells | 8 of 200 |
+| Samples on which the mix is below the limit | 4 of 200 |
+
+The limit treats a mix's queries as independent, although they share a sample. More queries do not help where they repeat one
+total, so honest intervals fail it on some seeds. A verdict that pools redraws of a failed table would not; it was not built.

@@ -107,6 +107,41 @@ The first three repeat on simple tables of 2,000,000 rows, at both commits. Thei
 | Three distinct counts by 100 groups, of columns with up to 3,000 values | Up to 6.1 s, and one `timeout` at b04b06e |
 | The first query after one insert of 3,000,000 rows, at b04b06e | Up to 6 s. Once it was `unavailable` after 10 s, when a delta was late on the saturated cores. |
 
+## On the final estimator
+
+The test ran again at a141ab3b, unchanged: all four tables with both placements, on 3 and on 64 hosts. Both clusters shared ten
+cores with other checks. It found no systematic miss and no false proof. `exact` was not compared with DuckDB again.
+
+| | a141ab3b |
+|---|---|
+| Loads; queries sent; cells | 16; 7,520; 5,198,607 |
+| Failures of the coverage test, also for each cluster alone | 0 |
+| Gross misses; their mean share of an answer's cells; of an aimed answer's | 1; 0.00005%; 0.0001% |
+| Zero-width intervals; wrong ones | 521,198; 0 |
+| Missing groups, unmarked empty groups, wrong NULLs | 0 |
+| Answers with `max_error_met`; wrong ones | 885; 0 |
+| Of those, selections; off by over 2% | 74; 0 |
+| `needs_exact`; `limit_exceeded`; `timeout` | 243; 0; 0 |
+| The lowest coverage of a class and band | `HAVING`, 100,000+ rows: 35 of 36 cells. The next is 98.38%. |
+
+| Groups of 10,000+ rows: coverage (certified share) | Streaming | Stopped | Deleted | Optimized | Overloaded |
+|---|---|---|---|---|---|
+| 3 hosts | 99.38 (48) | 99.52 (50) | 99.27 (52) | 99.54 (56) | 99.56 (56) |
+| 64 hosts | 99.14 (17) | 99.19 (20) | 99.33 (52) | 99.42 (50) | 99.41 (50) |
+
+On 64 hosts, the certified share fell from 21 to 17% while streaming, and from 30 to 20% just after ingest. The cause was not traced.
+Those states depend on how many rows are still in deltas, and so on the machine's load.
+
+Two suspects were loaded again with `--redraw-count`, half of the times on each cluster. Both were chance.
+
+| Suspect | New samples |
+|---|---|
+| Two queries of `telemetry` covered 17 of 20 counts. All their misses were in three states of one load, which share a sample. | 23 and 24 of 24 covered |
+| The gross miss: a median of 9,621 rows of `meters`, 0.3 [0.3, 0.309] for 0.334. Nearly half of the column's values are 0.3. | 81 of 84 covered. Two of the misses were gross. |
+
+Those 108 loads had 3.2M cells, no failure of the test and no false claim. Seven cells were gross misses: four medians, and three
+totals of groups of under 140 rows.
+
 ## Wrong guesses
 
 Runs of identical rows and patterns in the row index were expected to break a sample that depends on a row's content or
