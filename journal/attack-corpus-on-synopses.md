@@ -147,7 +147,7 @@ trimmed tails and timeouts: none of their 148 intervals in `model` mode missed.
 
 It passes. It has 11 queries of `COUNT`, `SUM` and `AVG`, 100 draws, and three efforts: early stopping, a tight budget and neither.
 Its states are settled and streaming on 3 hosts, and streaming on 500. Offline, the host count only selects the format for up to
-32 hosts or for more, so 3 hosts stand for 1. **It has no settled state on 500 hosts, and no effort with a `row_price`,** which a busy gateway sets.
+32 hosts or for more, so 3 hosts stand for 1. It had no settled state on 500 hosts, and no effort with a `row_price`, which a busy gateway sets. Both have since been added.
 
 Its assertions also passed once on 1 host in both states, and settled on 500. A further run had 100 other draws, and two more
 efforts from `reduce_budget`, which read 3 to 17% of the rows that the unlimited effort reads:
@@ -168,7 +168,7 @@ The first audit read only `model/estimation`. This one went through the declared
 |---|---|
 | `MISS_RATE_SAFETY_FACTOR`, 2 | The stated factor |
 | `projection._MAX_CONTENDER_RATIO`, 3 | Selected groups. [It follows from that factor](independent-test-synopses.md#intervals-of-selected-groups), as the solution of (r + 1) / 4 = 1. |
-| `executor._MIN_SHARE_REDUCTION`, 2 | Nested selections stop repeating at up to twice the miss rate that their contenders call for. Only measurements support that: `test_planted_finds.py` passes, and outer selections cover 99.05% or more in each band [on clusters](independent-test-cluster-answers.md#on-the-final-estimator). |
+| `executor._MIN_SHARE_REDUCTION`, 2 | **Since removed:** it is now only [the least step](selection-in-outer-queries.md). Nested selections stopped repeating at up to twice the miss rate that their contenders call for. Only measurements supported that: `test_planted_finds.py` passes, and outer selections cover 99.05% or more in each band [on clusters](independent-test-cluster-answers.md#on-the-final-estimator). |
 | `_NOISE_LIMIT`, 6 | It fails with a probability under 2e-8. |
 | `_NEGLIGIBLE_ROUNDING` and `_MAX_EXACT_ERROR`, 1e-10 | An "exact" float sum can be off by that share. |
 | `UNIT_ROUNDOFF`, the rounding shares 2^-47 and 2^-44, `_INTEGER_TOLERANCE`, `_LIMIT_MARGIN` | Allowances for float64 rounding |

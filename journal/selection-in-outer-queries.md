@@ -26,8 +26,9 @@ I had not expected the last. Its lower bound counts the groups that certainly pa
 
 Each stage reports its contenders per selected row. Nested stages multiply, and branches and subqueries take the largest.
 A stage whose rows are aggregated counts its undecided rows per row that certainly passes, or certainly fails. That ratio
-grows when wider intervals remove false certainties, so the executor repeats until the rate falls by less than half. This
-is the fixed point of Benjamini and Hochberg's procedure, and ends since the ratio cannot exceed the rows.
+grows when wider intervals remove false certainties, so the executor repeats until its rate is low enough for the ratio that it finds. This
+is the fixed point of Benjamini and Hochberg's procedure. Each repeat at least halves the rate, and the ratio cannot exceed the rows, so the repeats are few.
+The first version stopped once the rate would fall by less than half, which made coverage depend on that constant.
 
 ## Results
 

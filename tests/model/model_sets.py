@@ -40,11 +40,11 @@ def fit_parts(schema, parts, host_count, seed=0, settings=DEFAULT_SETTINGS):
     return fit_segments(schema, segments, host_count, _derive_seed(parts[0][1], seed), settings).open_model_set()
 
 
-def build_model_set(schema, rows, state, seed=0, settings=DEFAULT_SETTINGS):
-    """`state` is one of STATE_NAMES."""
-    host_count, tenths = _STATES[state]
+def build_model_set(schema, rows, state, seed=0, settings=DEFAULT_SETTINGS, host_count=None):
+    """`state` is one of STATE_NAMES, each of which has a default `host_count`."""
+    default_host_count, tenths = _STATES[state]
     parts = [(kind, rows[len(rows) * first // 10 : len(rows) * last // 10]) for kind, first, last in tenths]
-    return fit_parts(schema, parts, host_count, seed, settings)
+    return fit_parts(schema, parts, host_count or default_host_count, seed, settings)
 
 
 def train_model(schema, rows, host_count=3, budget_bytes=None, seed=0):

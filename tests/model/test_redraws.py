@@ -29,8 +29,12 @@ ROW_COUNT = 200_000
 DRAW_COUNT = 100
 CONFIDENCE = 0.95
 SETTINGS = FittingSettings(pilot_row_count=20_000, file_share=0.12, grid_share=0.03)
-# The first stops most cells early, the second makes them compete for rows, and the third reads everything.
-EFFORTS = {"stopped": Effort(0.1, 30_000), "budgeted": Effort(0.02, 3000), "unlimited": Effort(0, 1e9)}
+EFFORTS = {
+    "stopped": Effort(0.1, 30_000),  # Most cells stop early.
+    "budgeted": Effort(0.02, 3000),  # Cells compete for rows.
+    "priced": Effort(0.02, 30_000).reduce_budget(3000),  # That of a busy gateway.
+    "unlimited": Effort(0, 1e9),
+}
 
 
 def create_table():
@@ -103,13 +107,14 @@ def compute_tail_probability(miss_count):
     return sum(math.comb(DRAW_COUNT, k) * (1 - CONFIDENCE) ** k * CONFIDENCE ** (DRAW_COUNT - k) for k in counts)
 
 
-@pytest.mark.parametrize("state", ["settled", "streaming", "many_hosts"])
-def test_each_query_covers_over_redraws(state):
+@pytest.mark.parametrize("host_count", [3, 500])
+@pytest.mark.parametrize("state", ["settled", "streaming"])
+def test_each_query_covers_over_redraws(state, host_count):
     schema, rows = create_table()
     truths = {name: compute_truth(schema, rows, query) for name, query in QUERIES.items()}
     miss_counts, read_row_counts = Counter(), Counter()
     for seed in range(DRAW_COUNT):
-        model_set = build_model_set(schema, rows, state, seed, SETTINGS)
+        model_set = build_model_set(schema, rows, state, seed, SETTINGS, host_count)
         for effort_name, effort in EFFORTS.items():
             for name, query in QUERIES.items():
                 groups = list_groups(model_set.estimate_groups(query, CONFIDENCE, effort=effort))

@@ -85,7 +85,7 @@ from draftmark.sql.planning.plan import (
 )
 from draftmark.sql.planning.predicate_algebra import NO_ROWS
 
-_MIN_SHARE_REDUCTION = 2  # Wider intervals add contenders, so a smaller change of the miss rate repeats no query.
+_MIN_SHARE_REDUCTION = 2  # Wider intervals add contenders, so smaller steps of the miss rate could take many runs.
 
 
 def _mark_possible_nulls(frame: Frame, key_count: int) -> Frame:
@@ -373,9 +373,9 @@ async def _run_root_stage(stage: Stage, source: RowSource) -> tuple[Projection, 
             raise build_needs_exact_error(message) from None
         is_adjusted_by_source = isinstance(stage.source, AggregateScan) and executor.aggregation_count == 1
         needed_share = compute_miss_rate_share(executor.contender_ratio)
-        if is_adjusted_by_source or needed_share >= (share / _MIN_SHARE_REDUCTION if share < 1 else 1):
+        if is_adjusted_by_source or needed_share >= share:
             return projection, recording, executor.max_selection_error
-        share = needed_share
+        share = min(needed_share, share / _MIN_SHARE_REDUCTION)
 
 
 @dataclass(frozen=True)
