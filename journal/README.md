@@ -135,6 +135,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 
 ## Independent tests, and lists of bugs
 
+- [The recorded check of 0.5.0: each promise under faults](recorded-check-0.5.0.md)
 - [Open bugs of the cluster in 0.4.0](cluster-bugs.md)
 - [A check of combined features for lost, repeated and wrong rows](combined-row-check.md)
 - [An independent attack on coverage](coverage-attack.md)
