@@ -1,7 +1,7 @@
 # The recorded check of 0.5.0
 
-**On the final source, c98837ac, the record of 21 faults under load has no violation of the promises below.** Earlier commits had two bugs, which are
-fixed, and two inexact sentences in the manual. The check's author wrote none of the code before it, and used nothing from `tests/faults`.
+**On c98837ac, the record of 21 faults under load has no violation of the promises below. Neither has a [shorter record](#the-final-source) of 13 faults on the
+final source, ff8e5fdc.** The figures are of c98837ac unless stated. Earlier commits had two bugs, which are fixed, and two inexact sentences in the manual. The check's author wrote none of the code before it, and used nothing from `tests/faults`.
 The recorder and the checker were scripts for this check, and are not in the repository.
 
 ## Method
@@ -74,12 +74,12 @@ Where those differ, a count or sum is compared with a range, and is not scored f
 Most cells are small groups with only hard limits, so the first row says little.
 
 **One client gave up.** An `OPTIMIZE TABLE` did not return within the recorder's 200 s, which had two changes of the controller, two outages of 36 s and two kills of its
-gateway. Its jobs finished later. The final record therefore has no acknowledged `OPTIMIZE TABLE`. The previous run has three; its source differs only in the order of
+gateway. Its jobs finished later. This record therefore has no acknowledged `OPTIMIZE TABLE`. The previous run has three; its source differs only in the order of
 `kernel_signatures.json`. The slowest `DELETE` took 118 s, retries included. The manual bounds neither time.
 
 ## Planted violations
 
-Each was added to a copy of the final record, and the checker reported all 14:
+Each was added to a copy of that record, and the checker reported all 14:
 
 - In an answer: a count one too low, one too high, an omitted group, unmarked empty groups, and intervals 50 times too narrow.
 - In the export: a lost row, a duplicate, a removed row that returns, and a value changed by 0.01.
@@ -101,11 +101,21 @@ Four earlier recorded runs had 47 faults and 25,934 answers. An error in the rec
 | Find | Found by | Outcome |
 |---|---|---|
 | On a keyed table with replaced rows, `MIN(x)` beside `SUM(x)` or `AVG(x)` gave HTTP 500. The rounding bound took the minimum as proof that the maximum was estimated too. | The first recorded run | Fixed in 08cefdc9 |
-| **A busy gateway returned no top group of a keyed table**, as `complete`, if corrections had removed the largest stored groups. It estimated only those. With 12 clients, 1,142 of 1,152 answers were empty; with one, none. | Reading 4db9c177; the random queries missed it | Fixed in 1cdb4bca: it searches all groups if the leaders fall below half of an omitted guess. On the final source, all 630 answers are right. |
+| **A busy gateway returned no top group of a keyed table**, as `complete`, if corrections had removed the largest stored groups. It estimated only those. With 12 clients, 1,142 of 1,152 answers were empty; with one, none. | Reading 4db9c177; the random queries missed it | Fixed in 1cdb4bca: it searches all groups if the leaders fall below half of an omitted guess. On c98837ac, all 630 answers are right. |
 | After a loss of etcd's quorum, rows stayed 82 s under a retention of 45 s. The open tick may have rows from the end of the outage. | The first recorded run | By design. The manual now says so, and the checker allows for it since then. |
 | After a very large tick, sums by group come from the sample on three hosts too. Their intervals held. | A table of 244 columns | The manual now says so. |
 
 The first regression test of the second find passed without the fix, because a long `timeout_ms` exempts a query from the reduced effort. It now sets the limit directly.
+
+## The final source
+
+ff8e5fdc changes only when a query with a nested selection stops repeating. Each repeat at least halves the miss rate, so the loop ends, and the final rate is never above the needed one.
+
+| On ff8e5fdc | Result |
+|---|---|
+| A recorded run with seed 7046: 13 faults of 12 kinds, 712 batches, 7,028 answers, 9 `DELETE`s, 3 `OPTIMIZE TABLE`s and 55 changes of grants | No violation, and no client gave up. The export has 5,453,796 rows, equal to the reference. |
+| Its intervals at 0.95, in groups of 1,000+ rows | 99.7% of 71,600 cover. |
+| 1,133 aggregates over a subquery with `HAVING`, `WHERE` or `LIMIT`, on one node without faults, against DuckDB. The recorded runs have no subquery. | 361 got `needs_exact`. None of the others' 1,417 intervals missed, and the slowest took 47 ms. |
 
 ## Not checked
 
