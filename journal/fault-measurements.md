@@ -93,8 +93,9 @@ While one machine fails, the figures leave out requests through its own gateways
 | 1911 | e0651dc | 60 million | No rule was violated. |
 | 1912 | 1b877ae | 58 million | No rule was violated. This is the first run with the present models. |
 | 1913 | aa5e568b | 59 million | **Failed** `progress`, and no safety rule. Coverage was 99.2% or more. |
+| 1913 | c98837ac | 59 million | No rule was violated in 59,959 queries. Coverage was 99.2%, and 98.7% in partial answers. |
 
-Seed 1913 shared its host with the test suite, and was not repeated. From 8 to 16 s after `pause-two-nodes` ended, 16 answers for the table with a retention were
+The first run of seed 1913 shared its host with the test suite. The second, after the fix, had ten cores of its own. In the first, from 8 to 16 s after `pause-two-nodes` ended, 16 answers for the table with a retention were
 `stale`, on all gateways. The next scenario had begun, and allows none. The cause was [the removal](bugs/retention-waits-for-lagging-shard.md) of a returned
 shard's expired rows, which is fixed.
 

@@ -82,6 +82,7 @@ for 20,000 rows, of which the gateway took 0.23.
 ## Release checks
 
 The first `draftmark demo` from the wheel took 80 s, of which 60 s compiled kernels. Of the 152 scripts that show the bugs of 0.3.0, 140 passed unchanged, and none showed its bug.
+From a wheel of c98837ac, the demo took 72 s and 141 passed unchanged: the same ones, and the catalog of 1,800 users.
 
 | Scripts | Why they could not finish | Adapted copy |
 |---|---|---|
