@@ -59,6 +59,14 @@ of the four cores. An asterisk marks a single run.
 | LDAP sign-in over PostgreSQL | 10 ms | 18 ms with 1,800 users and 200 groups; all 1,800 over HTTP in 11 s |
 | A query with a new OpenID Connect token | 3.4 ms | 4.5 ms with 200 groups |
 
+The project's authors added the missing sizes at c98837ac, on 1,000 and 2M rows, with three nodes on four cores beside the test suite:
+
+| Feature | Small | Large |
+|---|---|---|
+| `dbt run` of two views and a table, three runs | 10.9 to 11.8 s | 11.1 to 11.2 s |
+| `dbt test`, two tests, with dbt's start | 2.5 s | 2.6 to 2.8 s |
+| An `exact` query without; with both quotas (medians of 30, mostly the wait for a tick) | 25.5; 25.3 ms | 25.0; 25.5 ms |
+
 The largest remaining gap is `to_sql` with its default method: it sends one `INSERT` for each row, and each takes 1.9 ms, since the gateway parses and plans it anew.
 100,000 rows did not finish within the test's timeout.
 
@@ -82,7 +90,7 @@ for 20,000 rows, of which the gateway took 0.23.
 ## Release checks
 
 The first `draftmark demo` from the wheel took 80 s, of which 60 s compiled kernels. Of the 152 scripts that show the bugs of 0.3.0, 140 passed unchanged, and none showed its bug.
-From a wheel of c98837ac, the demo took 72 s and 141 passed unchanged: the same ones, and the catalog of 1,800 users.
+From a wheel of c98837ac, the demo took 72 s and 141 passed unchanged: the same ones, and the catalog of 1,800 users. The ten adapted copies passed again.
 
 | Scripts | Why they could not finish | Adapted copy |
 |---|---|---|
