@@ -2,9 +2,9 @@
 
 **The target is missed. In [the latest runs](#the-latest-runs), 1,500 queries/s held for five minutes in one run of three, and 2,000/s
 saturates the host.** The other two runs had a p99 of 408 and 469 ms, and refused at most 0.11%. No rate has been shown to hold in three
-runs of three: lower ones were not run for five minutes on this code.
+runs of three: [1,200/s](#a-lower-rate) held in two, and failed in one from which the hypervisor withheld 4.3 cores.
 A query takes 11 ms of CPU, against a target of 6. Coverage, the share within 2%, node CPU and visibility meet their targets. Of the cells
-with 100,000+ rows, 72 to 74.6% are certified, against 75. Retraining raises the p99 by a factor of 1.7, against 1.3.
+with 100,000+ rows, 72 to 74.6% are certified at 1,500/s, against 75. Retraining raises the p99 by a factor of 1.7, against 1.3.
 
 All runs are `benchmarks.sustained` on an otherwise idle host of 32 AMD EPYC vCPUs: 32 nodes, 21 query and 3 ingest gateways,
 2M `freight` rows/s and a paused node. Tuning used seed 7, and **one run for each setting**. Other changes to queries and nodes
@@ -190,6 +190,24 @@ No scored one had a missing or unmarked empty group, or a zero-width miss.
 With one exception, the p99 exceeds 300 ms in exactly the intervals with at most 1.6 idle cores. In those, 20 to 38 deltas wait, and a query takes
 11.4 to 12.8 ms, against 9.4 to 9.8 in the first interval. That suggests a feedback: windows lack CPU, deltas accumulate, and each query costs more.
 It was not tested. The exception, run 3's fourth interval, is unexplained.
+
+### A lower rate
+
+Commit ff8e5fdc with the unused seed 9377: three runs of 300 s at 1,200 queries/s, one after another, without version 0.4.0 between them.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| p99, ms | **1,566** | 131 | 148 |
+| Refused, of 360,000 | **3,228** | 0 | 0 |
+| Stolen cores; idle cores | 4.3; 3.0 | 0.2; 6.2 | 0.3; 6.1 |
+| The clients' p99 send delay, ms | 39 | 7 | 8 |
+| Coverage | 99.1 / 98.8 | 98.9 / 98.8 | 99.0 / 98.8 |
+| Certified | 48.4 / **70.7** | 54.4 / 81.1 | 53.8 / 78.9 |
+| Within 2% | 82.2 / 95.8 | 86.8 / 98.0 | 85.3 / 97.9 |
+| Gateway CPU per query, ms; node cores | 11.5; 8.2 | 11.7; 8.0 | 11.8; 8.1 |
+| Visible after, s | **14.0** | 6.7 | 8.9 |
+
+Run 1 failed in its first half, and had a p99 of 150 to 235 ms in the second. The stolen time is the likely cause, but it was also the machine's first run.
 
 ## Wrong guesses
 
