@@ -3,6 +3,16 @@ from collections.abc import Iterator
 import pytest
 
 from draftmark.cluster import ClusterFile, start_cluster, stop_cluster
+from draftmark.process import formats
+
+# As in a new cluster. The version is process-wide, so it would otherwise depend on the tests that ran earlier.
+formats.activate_formats(formats.FORMAT_VERSION)
+
+
+@pytest.fixture
+def previous_formats(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Write the formats of the previous release, as during a rolling upgrade."""
+    monkeypatch.setattr(formats, "_active_version", formats.MIN_FORMAT_VERSION)
 
 
 @pytest.fixture(scope="session")

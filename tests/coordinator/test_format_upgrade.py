@@ -22,11 +22,14 @@ from draftmark.node.data_directory import DataDirectory, NodeIdentity
 from draftmark.node.joining import join_cluster
 from draftmark.node.server import run_node
 from draftmark.process.config import NodeConfig
+from draftmark.process.formats import FORMAT_VERSION, LATEST_FORMATS
 from draftmark.protocols.server import join_own_cluster
 from draftmark.rpc import RpcServer, frames
 from draftmark.storage.model_files import FileReference
 from tests.views.harness import COMMON_CONFIG
 
+UPGRADED_INCARNATION = b"cluster/0/%d" % FORMAT_VERSION
+NEXT_VERSION = FORMAT_VERSION + 1
 OLD_SETTINGS = b'{"format_version": 1, "replica_replacement_delay_s": 86400, "audit_cores_per_shard": null}'
 
 
@@ -99,7 +102,7 @@ def test_process_writes_nothing_while_a_node_of_an_earlier_version_is_paused(tmp
             with pytest.raises(DraftmarkError, match=r"such as node-1 \(paused at 127.0.0.1:"):
                 await asyncio.wait_for(join(tmp_path, coordinator), 30)
             assert coordinator.revision == revision
-        assert await join_as_node(tmp_path, coordinator) == b"cluster/0/3"
+        assert await join_as_node(tmp_path, coordinator) == UPGRADED_INCARNATION
 
     asyncio.run(run())
 
@@ -108,7 +111,7 @@ def test_stopped_cluster_is_upgraded_although_a_server_that_waits_for_a_request_
     async def run():
         async with await asyncio.get_running_loop().create_server(asyncio.Protocol, "127.0.0.1", 0) as server:
             coordinator = await create_old_cluster(tmp_path, server.sockets[0].getsockname()[1])
-            assert await join_as_node(tmp_path, coordinator) == b"cluster/0/3"
+            assert await join_as_node(tmp_path, coordinator) == UPGRADED_INCARNATION
 
     asyncio.run(run())
 
@@ -120,7 +123,7 @@ def test_stopped_cluster_is_upgraded_although_another_has_taken_a_port(tmp_path,
         coordinator = await create_old_cluster(tmp_path, await server.start("127.0.0.1", 0))
         if is_refused:
             await coordinator.commit_transaction({}, {records.VERSION_2_REFUSAL_KEY: b"outdated"})
-        assert await join_as_node(tmp_path, coordinator) == b"cluster/0/3"
+        assert await join_as_node(tmp_path, coordinator) == UPGRADED_INCARNATION
         entries = await coordinator.read_prefix("")
         assert b"upgrade this process" in entries[records.VERSION_2_REFUSAL_KEY].value
         assert (records.REFUSAL_KEY in entries) == is_refused and records.UNCOPIED_KEYS_KEY not in entries
@@ -145,14 +148,16 @@ def test_process_ends_once_the_cluster_has_a_later_version_and_refuses_its_direc
     async def run():
         coordinator = MemoryCoordinator()
         async with open_context(build_config(tmp_path), coordinator) as context:
-            settings = records.encode_record(ClusterSettings(format_version=4))
-            await coordinator.commit_transaction({}, {SETTINGS_KEY: settings, INCARNATION_KEY: b"cluster/0/4"})
-            with pytest.raises(DraftmarkError, match="format version 4"):
+            settings = records.encode_record(ClusterSettings(format_version=NEXT_VERSION))
+            incarnation = b"cluster/0/%d" % NEXT_VERSION
+            await coordinator.commit_transaction({}, {SETTINGS_KEY: settings, INCARNATION_KEY: incarnation})
+            with pytest.raises(DraftmarkError, match=f"format version {NEXT_VERSION}"):
                 await asyncio.wait_for(context.topology.watch_refusal(), 30)
-        with pytest.raises(DraftmarkError, match="format version 4"):
+        with pytest.raises(DraftmarkError, match=f"format version {NEXT_VERSION}"):
             await join_as_gateway(tmp_path, coordinator)
-        (tmp_path / "identity.json").write_bytes(records.encode_record(NodeIdentity(3, "cluster", "node-0")))
-        with pytest.raises(DraftmarkError, match="format_version=3"):
+        identity = NodeIdentity(LATEST_FORMATS.data_directory + 1, "cluster", "node-0")
+        (tmp_path / "identity.json").write_bytes(records.encode_record(identity))
+        with pytest.raises(DraftmarkError, match=f"format_version={identity.format_version}"):
             await run_node(build_config(tmp_path), MemoryCoordinator())
 
     asyncio.run(run())
@@ -166,7 +171,7 @@ def test_each_check_of_a_version_1_process_fails_once_a_node_has_joined(tmp_path
         revision = await coordinator.commit_transaction({}, values | {VIEW_KEY: b"\x01" + view[1:]})
         assert await join_as_node(tmp_path, coordinator) != incarnation  # Every fenced write compares it.
         entries = await coordinator.read_prefix("")
-        expected_settings = ClusterSettings(format_version=3, replica_replacement_delay_s=86400)
+        expected_settings = ClusterSettings(format_version=FORMAT_VERSION, replica_replacement_delay_s=86400)
         assert decode_record(entries[SETTINGS_KEY].value, ClusterSettings) == expected_settings
         assert CONTROLLER_KEY not in entries and entries[VERSION_KEY].revision > revision
         assert entries[VIEW_KEY].value == b"\x02" + view[1:]

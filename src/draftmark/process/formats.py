@@ -13,11 +13,13 @@ class Formats(NamedTuple):
     shard_manifest: int
     view: int
     data_directory: int
+    messages: int  # The RPC methods and the fields of the coordinator's records.
 
 
-# By cluster version. Releases up to 0.3.0 have version 1, and 0.4.0 has 2. Upgrading from those takes a full stop.
+# By cluster version. 0.5.0 has version 3. Upgrading from 0.4.0 (version 2) or earlier (version 1) takes a full stop.
 FORMATS = {
-    3: Formats(log_entry=4, shard_manifest=4, view=3, data_directory=2),
+    3: Formats(log_entry=4, shard_manifest=4, view=3, data_directory=2, messages=1),
+    4: Formats(log_entry=4, shard_manifest=4, view=3, data_directory=3, messages=2),
 }
 MIN_FORMAT_VERSION, FORMAT_VERSION = min(FORMATS), max(FORMATS)
 LATEST_FORMATS = FORMATS[FORMAT_VERSION]
