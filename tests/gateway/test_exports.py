@@ -2,6 +2,8 @@
 
 import asyncio
 import io
+import itertools
+from types import SimpleNamespace
 
 import asyncpg
 import numpy as np
@@ -172,3 +174,65 @@ def test_external_sort(tmp_path, monkeypatch, distinct_count):
     result = pa.concat_tables(sorter.read_sorted_rows())
     assert result["key"].equals(rows.sort_by([("key", "descending")])["key"])
     assert result.sort_by("id").equals(rows)
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+def test_merge_of_tied_rows_returns_a_page_in_each_pass(tmp_path, monkeypatch, is_descending):
+    for name, value in {"RUN_BYTES": 100_000, "_RUN_PAGE_BYTES": 16_000}.items():
+        monkeypatch.setattr(spools, name, value)
+    rows = pa.table({"key": np.random.default_rng(5).integers(3, size=50_000), "id": IDS[:50_000]})
+    order = RowOrder(RowExpression("column", "integer", "key"), is_descending, False)
+    sorter = spools.ExternalSorter(Preview(("key", "id"), And(), 2**62, (order,)), tmp_path)
+    for start in range(0, len(rows), 1000):
+        sorter.add_rows(rows[start : start + 1000])
+    pages = list(itertools.islice(sorter.read_sorted_rows(), 100))
+    result = pa.concat_tables(pages)
+    assert result["key"].to_pylist() == sorted(rows["key"].to_pylist(), reverse=is_descending)
+    assert result.sort_by("id").equals(rows)
+
+
+def test_spool_leaves_a_reserve_that_follows_the_size_of_its_disk(tmp_path, monkeypatch):
+    usage = SimpleNamespace(total=900 << 20, free=890 << 20)
+    monkeypatch.setattr(spools.shutil, "disk_usage", lambda path: usage)
+    spool = spools.Spool(tmp_path, max_memory_bytes=1)
+    spool.write_page(memoryview(bytes(1000)))
+    usage.free = 1 << 20
+    with pytest.raises(DraftmarkError, match="free space in its cache directory"):
+        spool.write_page(memoryview(bytes(1000)))
+
+
+@pytest.mark.parametrize("mode", ["auto", "model", "exact"])
+def test_rows_are_those_of_the_from_table_beside_a_larger_one(session, table, mode):
+    small = session.create_table("id BIGINT, lane TEXT, note TEXT")
+    watermark = session.insert_columns(small, id=[5, ROW_COUNT + 1], lane=["lane-5", "none"], note=["a", "b"])
+    totals = f"(SELECT lane, count(*) AS n FROM {table} GROUP BY 1) totals"
+    for sql, expected in [
+        (f"SELECT id FROM {small} LEFT JOIN {totals} USING (lane) ORDER BY 1", [5, ROW_COUNT + 1]),
+        (f"SELECT note FROM {small} WHERE id > (SELECT max(id) FROM {table})", ["b"]),
+        (f"SELECT id FROM {small} WHERE lane NOT IN (SELECT DISTINCT lane FROM {table})", [ROW_COUNT + 1]),
+    ]:
+        assert [row[0] for row in session.run_query(sql, mode=mode, min_watermark=watermark)["rows"]] == expected
+
+
+def test_rows_of_the_query_log_are_not_read_from_a_stored_table(session, table):
+    session.run_query(marker := f"SELECT max(x) FROM {table}")
+    sql = f"SELECT sql FROM draftmark_queries WHERE (SELECT count(*) FROM {table}) > 0"
+    assert [marker] in [row[:1] for row in session.run_query(sql, mode="exact")["rows"]]
+
+
+def test_retention_of_the_smaller_table_is_stated(session, table):
+    small = session.create_table("lane TEXT", "retention = '1 day'")
+    watermark = session.insert_columns(small, lane=["lane-5"])
+    sql = f"SELECT count(*) FROM {small} WHERE lane IN (SELECT lane FROM {table} GROUP BY 1)"
+    answer = session.run_query(sql, min_watermark=watermark)
+    assert answer["rows"][0][0] == 1 and answer.get("retained_since") is not None
+
+
+def test_every_page_omits_the_bounds_without_answer_columns(cluster, table):
+    sql = f"SELECT id, (SELECT count(*) FROM {table}) AS total, x FROM {table} ORDER BY id"
+    expected = [(each, ROW_COUNT, each / 4) for each in range(ROW_COUNT)]
+    with psycopg.connect(cluster.gateways[0].postgres_url, options="-c draftmark.answer_columns=off") as connection:
+        assert connection.execute(sql).fetchall() == expected
+        with connection.cursor().copy(f"COPY ({sql}) TO STDOUT") as copy:
+            copy.set_types(["int8", "int8", "float8"])
+            assert list(copy.rows()) == expected

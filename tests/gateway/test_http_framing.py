@@ -189,3 +189,8 @@ def test_arrow_results_of_every_size_arrive_whole_over_tls(tmp_path):
         await server.close()
 
     uvloop.run(run())
+
+
+def test_failed_stream_for_http_1_0_ends_with_a_reset():
+    with pytest.raises(ConnectionResetError):
+        exchange_bytes(encode_query(b'{"sql": "failing stream"}', b"", b"1.0"))

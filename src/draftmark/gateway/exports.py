@@ -45,7 +45,10 @@ from draftmark.node.export_service import PAGE_BYTES, READ_PAGE, PageRequest
 from draftmark.replication.client import ShardClient
 from draftmark.scan.preview import Preview
 from draftmark.sql.execution.executor import ResolvedExport, resolve_export
+from draftmark.sql.planning.plan import PreviewScan
 from draftmark.sql.planning.predicate_algebra import NO_ROWS
+from draftmark.sql.planning.stages import is_export
+from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 
 MAX_EXPORT_COUNT = 32
 IDLE_TIMEOUT_S = 600.0
@@ -56,6 +59,17 @@ _PAGE_TIMEOUT_S = 5.0
 _HEDGE_AFTER_S = 1.0
 _RETRY_DELAY_S = 0.1
 _MAX_ATTEMPT_COUNT = 20
+
+
+def is_streamed(query: PlannedQuery) -> bool:
+    return is_export(query.plan.stage) and _get_scanned_name(query) != QUERY_LOG_TABLE.name
+
+
+def _get_scanned_name(query: PlannedQuery) -> str:
+    """Return the table whose rows an export returns. `query.schema` can be that of a subquery or a join."""
+    scan = query.plan.stage.source
+    assert isinstance(scan, PreviewScan)
+    return scan.rows.table_name or query.schema.name
 
 
 class RowExporter:
@@ -95,7 +109,8 @@ class RowExporter:
             return await self.export_rows(query)  # A deletion took effect just after that watermark.
         source = ExactSource(self._engines, scope, ScanJob(deadline), other_scopes)
         resolved = await run_steps(partial(resolve_export, plan), query.add_query_log(source))
-        pages = _Export(self, source, resolved, timeout_s).generate_pages()
+        scanned_scope = {**other_scopes, query.schema.name: scope}[_get_scanned_name(query)]
+        pages = _Export(self, scanned_scope, source.job, resolved, timeout_s).generate_pages()
         tables, size_bytes = [header.table], 0
         while size_bytes < PAGE_BYTES and (page := await anext(pages, None)) is not None:
             tables.append(page)
@@ -136,9 +151,11 @@ class _ExpiringPages(AsyncIterator[pa.Table]):
 class _Export:
     """The timeout applies to each step, since the client's speed decides the duration of the whole."""
 
-    def __init__(self, exporter: RowExporter, source: ExactSource, resolved: ResolvedExport, timeout_s: float) -> None:
+    def __init__(
+        self, exporter: RowExporter, scope: RowScope, job: ScanJob, resolved: ResolvedExport, timeout_s: float
+    ) -> None:
         self._exporter = exporter
-        self._scope, self._job = source.scope, source.job
+        self._scope, self._job = scope, job
         self._resolved = resolved
         self._timeout_s = timeout_s
         self._user_name, self._quotas = get_user_name(), get_scan_quotas()

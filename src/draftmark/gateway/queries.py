@@ -407,7 +407,7 @@ async def _execute_plan(query: PlannedQuery, source: ExactSource, status: Answer
         lagging_shards=_format_lagging_shards(scope.lagging_shards),
         max_error_met=max_error_met,
         rows_scanned=source.job.row_count,
-        retained_since=format_watermark(scope.after_tick) if scope.schema.retention_us or scope.after_tick else None,
+        retained_since=_format_retained_since([scope, *source.other_scopes.values()]),
         bound_indices=tuple(query.plan.bound_indices),
         visible_error=visible_error,
         now=query.now,
@@ -415,6 +415,11 @@ async def _execute_plan(query: PlannedQuery, source: ExactSource, status: Answer
         schema_id=None if selected.group_ids is None else _compute_schema_id([query.schema, *query.other_schemas]),
         time_bucket_us=None if selected.group_ids is None else query.plan.stage.find_time_bucket_us(),
     )
+
+
+def _format_retained_since(scopes: list[RowScope]) -> str | None:
+    ticks = [scope.after_tick for scope in scopes if scope.schema.retention_us or scope.after_tick]
+    return format_watermark(max(ticks)) if ticks else None
 
 
 def _compute_schema_id(schemas: list[TableSchema]) -> str:

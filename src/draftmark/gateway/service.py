@@ -30,7 +30,7 @@ from draftmark.gateway.authentication import Authenticator
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog, describe_command
 from draftmark.gateway.deletion import RowDeleter
-from draftmark.gateway.exports import RowExporter
+from draftmark.gateway.exports import RowExporter, is_streamed
 from draftmark.gateway.health import HealthMonitor
 from draftmark.gateway.insertion import TableWriter, collect_insert
 from draftmark.gateway.keyed_writes import KeyedWritePreparer
@@ -101,7 +101,6 @@ from draftmark.sql.parsing.statements import (
 from draftmark.sql.parsing.table_definitions import alter_table
 from draftmark.sql.planning.assignments import bind_insert, describe_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
-from draftmark.sql.planning.stages import is_export
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import ViewDefinition
 
@@ -317,8 +316,7 @@ class GatewayService:
             query = PlannedQuery(
                 request, schema, plan, plan_scan, arrival_time, backlog_entry, clock_value, tuple(others), owner_id
             )
-            is_streamed = is_export(plan.stage) and schema is not QUERY_LOG_TABLE
-            run = self._exporter.export_rows if is_streamed else self._query_runner.run_query
+            run = self._exporter.export_rows if is_streamed(query) else self._query_runner.run_query
             if reads_log:
                 query = await query.load_log_entries(self._query_log.list_queries, user)
                 schemas = [each for each in schemas if each is not QUERY_LOG_TABLE]

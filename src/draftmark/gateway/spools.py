@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Iterable, Iterator
+from itertools import compress
 from pathlib import Path
 from tempfile import SpooledTemporaryFile
 
@@ -13,12 +14,12 @@ from draftmark.arrays.table_sizes import slice_table
 from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.preview import Preview, find_first_rows
+from draftmark.storage.disk_space import Reserve
 
 RUN_BYTES = 32 << 20  # Sorted in memory.
 MAX_MERGED_RUN_COUNT = 64
 
 _MAX_MEMORY_BYTES = 2 << 20
-_MIN_FREE_BYTES = 1 << 30
 _RUN_PAGE_BYTES = 256 << 10
 
 
@@ -34,10 +35,11 @@ class Spool:
         self._file.close()
 
     def write_page(self, payload: memoryview | pa.Buffer) -> None:
-        is_on_disk = self._file.tell() + len(payload) > self._max_memory_bytes
-        if is_on_disk and shutil.disk_usage(self._directory).free < _MIN_FREE_BYTES:
-            message = f"the query's temporary files would leave the gateway's disk under {_MIN_FREE_BYTES >> 20} MiB"
-            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"{message}; select fewer rows, or omit ORDER BY")
+        if self._file.tell() + len(payload) > self._max_memory_bytes:
+            usage = shutil.disk_usage(self._directory)
+            if usage.free - len(payload) < (reserve_bytes := Reserve.PLACEMENT.compute_bytes(usage.total)):
+                message = f"the query's temporary files would leave the gateway's disk under {reserve_bytes >> 20} MiB"
+                raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"{message}; free space in its cache directory")
         self._page_sizes.append(self._file.write(payload))
 
     def read_pages(self) -> Iterator[pa.Table]:
@@ -106,10 +108,9 @@ class ExternalSorter:
             order = self._find_order(rows)
             ranks = np.empty_like(order)
             ranks[order] = np.arange(len(order))
-            final_count = ranks[ends[is_open] - 1].min(initial=len(order) - 1) + 1
+            spans = list(map(slice, ends - row_counts, ends))
+            # The sort is not stable, so any row that ties with a run's last one can have its highest rank.
+            final_count = min((ranks[span].max() + 1 for span in compress(spans, is_open)), default=len(order))
             yield rows.take(order[:final_count])
-            kept = (
-                rows[start:end].filter(ranks[start:end] >= final_count)
-                for start, end in zip(ends - row_counts, ends, strict=True)
-            )
+            kept = (rows[span].filter(ranks[span] >= final_count) for span in spans)
             heads = [[head] if len(head) else [] for head in kept]

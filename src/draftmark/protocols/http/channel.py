@@ -1,6 +1,8 @@
 """Flow control of one connection's transport, in both directions."""
 
 import asyncio
+import socket
+import struct
 from collections.abc import Iterable
 
 
@@ -37,6 +39,12 @@ class Channel:
         if self.transport.is_closing():
             raise ConnectionResetError("the connection is closed")
         self.transport.writelines(buffers)
+
+    def set_reset_on_close(self, is_enabled: bool) -> None:
+        """While enabled, the peer gets a reset instead of the end of the stream, also if this process is killed."""
+        if not self.transport.is_closing():
+            option = struct.pack("ii", is_enabled, 0)
+            self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, option)
 
     async def drain_output(self) -> None:
         """Return once the write buffer is below its limit. The loss of the connection cancels the caller instead."""

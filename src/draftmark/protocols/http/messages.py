@@ -41,6 +41,7 @@ class Request:
     error: DraftmarkError | None = None  # The request is malformed or exceeds a limit.
     is_response_started = False
     _is_chunked = False
+    _is_close_delimited = False
     _buffered_bytes = 0
     _body_waiter: asyncio.Future[None] | None = None
 
@@ -112,7 +113,8 @@ class Request:
         elif self.version == "1.1":
             framing, self._is_chunked = b"Transfer-Encoding: chunked\r\n", True
         else:
-            framing, self.is_last = b"", True
+            framing, self.is_last, self._is_close_delimited = b"", True, True
+            self.channel.set_reset_on_close(True)  # An orderly close would pass for the end of the body.
         self.channel.write_buffers((self._encode_head(200, headers, framing),))
 
     async def write_body(self, data: bytes) -> None:
@@ -120,9 +122,13 @@ class Request:
             self.channel.write_buffers((b"%x\r\n" % len(data), data, b"\r\n") if self._is_chunked else (data,))
             await self.channel.drain_output()
 
-    def end_response(self) -> None:
+    async def end_response(self) -> None:
         if self._is_chunked:
             self.channel.write_buffers((b"0\r\n\r\n",))
+        elif self._is_close_delimited:
+            self.channel.transport.set_write_buffer_limits(0)
+            await self.channel.drain_output()
+            self.channel.set_reset_on_close(False)
 
     def _encode_head(self, status: int, headers: bytes, framing: bytes) -> bytes:
         self.is_response_started = True

@@ -81,7 +81,7 @@ class ResultSender:
                     await _write_buffer(request, buffer, holder)
                 rows = await anext(result.more_rows, None) if isinstance(result, StreamedResult) else None
             await _write_buffer(request, encoder.encode_end(), holder)
-            request.end_response()
+            await request.end_response()
 
     async def _encode_in_thread(self, buffers: Iterator[bytes | memoryview]) -> AsyncIterator[bytes | memoryview]:
         loop, pacer = asyncio.get_running_loop(), ThreadPacer()

@@ -148,7 +148,9 @@ class CopyEncoder:
         columns = self._result.columns
         fields = [
             self._encode_column(combine_column(values), oid)
-            for values, (_, oid) in zip(rows.columns, columns, strict=False)
+            for values, (_, oid) in zip(
+                rows.columns, columns[: len(columns) - len(self._result.constants)], strict=True
+            )
         ]
         fields += map(self._escape_value, self._encode_values(self._result.constants, columns[rows.num_columns :]))
         lines = pc.binary_join_element_wise(*fields, self._copy.delimiter)

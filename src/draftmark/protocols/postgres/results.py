@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.gateway.api import QueryResult, StreamedResult
 from draftmark.protocols.postgres.backend import encode_report
@@ -78,9 +79,12 @@ def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
         if table.num_rows == 0 or answer.status != "complete" or answer.retained_since:
             result.notices.append(_encode_notice(answer))
         return result
-    values = table.select(_list_output_indices(table.schema, answer.bound_indices))
+    indices = _list_output_indices(table.schema, answer.bound_indices)
     notice = _encode_notice(answer, _describe_intervals(answer))
-    return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice], more_rows=more_rows)
+    if more_rows is not None:
+        more_rows = (rows.select(indices) async for rows in more_rows)
+    columns = describe_answer(table.schema, answer.bound_indices, False)
+    return Result("SELECT", columns, table.select(indices), notices=[notice], more_rows=more_rows)
 
 
 def _get_cells(table: pa.Table, low_index: int) -> list[pa.Array]:
@@ -109,8 +113,22 @@ def _describe_intervals(answer: QueryResult) -> str:
     if lines and answer.table.num_rows > _MAX_NOTICE_ROW_COUNT:
         lines.append(f"These are the bounds of the first {_MAX_NOTICE_ROW_COUNT} of {answer.table.num_rows} rows.")
         for index in answer.bound_indices[::2]:
-            estimates, *bounds = map(convert_to_floats, _get_cells(answer.table[_MAX_NOTICE_ROW_COUNT:], index))
-            distance = np.fmax.reduce(np.abs(np.array(bounds) - estimates), None, initial=0.0)
-            name = answer.table.column_names[index - 1]
-            lines.append(f"In the other rows, {name} is within {distance:.17g} of its estimate.")
+            description = _describe_distance(*_get_cells(answer.table[_MAX_NOTICE_ROW_COUNT:], index))
+            lines.append(f"In the other rows, {answer.table.column_names[index - 1]} {description}.")
     return "\n".join(lines)
+
+
+def _describe_distance(estimates: pa.Array, lows: pa.Array, highs: pa.Array) -> str:
+    """A cell that may be NULL, is unbounded, or is an undecided boolean or text has no distance to its bounds."""
+    is_null = estimates.is_null().to_numpy(zero_copy_only=False)
+    is_open = np.zeros(len(estimates), np.bool_)
+    for bounds in (lows, highs):
+        is_equal = pc.equal(bounds, estimates).fill_null(False).to_numpy(zero_copy_only=False)
+        is_open |= ~is_equal & ~(is_null & bounds.is_null().to_numpy(zero_copy_only=False))
+    values, *limits = (convert_to_floats(each.filter(is_open)) for each in (estimates, lows, highs))
+    with np.errstate(invalid="ignore"):
+        distances = np.abs(np.array(limits) - values).max(axis=0)
+    description = f"is within {distances[np.isfinite(distances)].max(initial=0.0):.17g} of its estimate"
+    if undecided_count := np.count_nonzero(~np.isfinite(distances)):
+        description += f", except in {undecided_count} rows where it is undecided"
+    return description
