@@ -30,6 +30,7 @@ from draftmark.controller.remote_tasks import OutputReceiver
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.fitting import files, pilots
+from draftmark.model.fitting.consistency import InconsistentPartsError
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.learned_controls import list_set_columns
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
@@ -146,10 +147,13 @@ class ModelBuilder:
         limits = choose_file_limits(request.fitted_schema, shared, *sizes, SETTINGS)
         if isinstance(job, AddFiles):
             return await self._assemble_file(request, job.inputs, b"", limits)
-        if isinstance(job, BuildWindow) and job.deltas and all(each.plan for each in job.deltas):
-            return await self._attach_deltas(request, job, shared, limits)
-        if isinstance(job, SubtractRows) and (built := await self._subtract_rows(request, job, shared, limits)):
-            return await self._store_result(built)
+        try:
+            if isinstance(job, BuildWindow) and job.deltas and all(each.plan for each in job.deltas):
+                return await self._attach_deltas(request, job, shared, limits)
+            if isinstance(job, SubtractRows) and (built := await self._subtract_rows(request, job, shared, limits)):
+                return await self._store_result(built)
+        except InconsistentPartsError as error:
+            logger.info("fitting %d rows of table %s again: %s", request.row_count, request.schema.name, error)
         if isinstance(job, BuildDelta):
             return await self._store_result(await self._build_delta(request, job, shared, limits))
         task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits.level))

@@ -107,6 +107,12 @@ def add_learned_values(measures: Sequence[LearnedMeasure], chunks: Iterable[pa.T
 
 
 def is_defined(synopsis: Synopsis, name: str) -> bool:
-    """Return whether the learned column `name` is right in all rows. A subtraction never lowers a marker's maximum."""
-    summary = synopsis.summaries.get(name + _MARKER_SUFFIX)
-    return summary is not None and summary.row_counts[1] == synopsis.row_count and summary.maximums[1] == _DEFINED
+    """Return whether the learned column `name` is right in the grids and in the sample.
+
+    A subtraction never lowers a marker's maximum. In a window, that is of the grids' rows, while `min_magnitude` is of
+    the deltas that gave the sample, and infinite only if all their markers are 0.
+    """
+    if (summary := synopsis.summaries.get(name + _MARKER_SUFFIX)) is None:
+        return False
+    is_defined_in_sample = summary.min_magnitude == np.inf
+    return is_defined_in_sample and summary.row_counts[1] == synopsis.row_count and summary.maximums[1] == _DEFINED

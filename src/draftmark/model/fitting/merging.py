@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting.builder import SynopsisBuilder
 from draftmark.model.fitting.columns import Dictionary
+from draftmark.model.fitting.consistency import verify_counts, verify_sample, verify_summaries
 from draftmark.model.fitting.plan import NO_STRUCTURE, Resolution, SetPlan
 from draftmark.model.fitting.sampling import clear_sample, filter_sample
 from draftmark.model.fitting.sketches import subtract_sketches
@@ -86,9 +87,13 @@ def _intersect_layouts(first: _Layout, second: _Layout) -> _Layout:
 
 
 def attach_sample(report: Synopsis, deltas: Synopsis) -> Synopsis:
-    """Return the merged window `report` with the sample of the merged `deltas` of the same rows and schema."""
+    """Return the merged window `report` with the sample of the merged `deltas` of the same rows and schema.
+
+    Raise InconsistentPartsError if the sample does not have the values that `report` counts.
+    """
     if report.row_count != deltas.row_count:
         raise ValueError(f"report has {report.row_count} rows, but deltas has {deltas.row_count}")
+    verify_summaries(report, deltas)
     dictionaries, columns = dict(report.dictionaries), dict(deltas.sample.columns)
     for name in dictionaries.keys() & columns.keys():
         dictionary = Dictionary(dictionaries[name])
@@ -99,7 +104,8 @@ def attach_sample(report: Synopsis, deltas: Synopsis) -> Synopsis:
         for name, own in report.summaries.items()
     }
     sample = replace(deltas.sample, columns=columns)
-    return replace(report, dictionaries=dictionaries, summaries=summaries, sample=sample)
+    verify_sample(window := replace(report, dictionaries=dictionaries, summaries=summaries, sample=sample))
+    return window
 
 
 def subtract_synopsis(synopsis: Synopsis, deleted: Synopsis, is_sampled_row_deleted: np.ndarray) -> Synopsis:
@@ -107,7 +113,8 @@ def subtract_synopsis(synopsis: Synopsis, deleted: Synopsis, is_sampled_row_dele
 
     `is_sampled_row_deleted` is the deletion's predicate on `synopsis.sample`. The sample of `deleted` is ignored.
     Resolution is lost unless `deleted` was fitted under the plan of `synopsis`. The rounding that the deleted values
-    leave in the sums becomes noise, and a column loses its sums if that is large.
+    leave in the sums becomes noise, and a column loses its sums if that is large. Raise InconsistentPartsError if
+    `deleted` has values that `synopsis` does not count.
     """
     remaining = replace(synopsis, sample=filter_sample(synopsis.sample, 0, ~is_sampled_row_deleted))
     negated = replace(
@@ -132,6 +139,8 @@ def subtract_synopsis(synopsis: Synopsis, deleted: Synopsis, is_sampled_row_dele
     builder.add_synopsis(negated)
     del remaining
     result = replace(builder.build_synopsis(), sketch_sets=subtract_sketches(synopsis, deleted))
+    verify_counts(result)
+    verify_sample(result)
     variances = np.square([errors.get(name, 0.0) for name in result.measures])
     if not variances.any():
         return result

@@ -47,6 +47,6 @@ def warm_up_fitting() -> None:
     file = files.EncodedFile(files.encode_file(window, shared, False, 3, settings), shared)
     total = files.add_files([file, file], shared.plan, FileLimits(5, np.inf), settings)
     deleted = add_reports(None, reports[:1], shared, report_format, settings)
-    remaining = files.subtract_rows(total, deleted, shared.plan, lambda sampled: np.zeros(len(sampled), np.bool_))
+    remaining = files.subtract_rows(total, deleted, shared.plan, lambda sampled: sampled["order_id"].to_numpy() < 700)
     assert remaining is not None
     files.encode_file(reduce_synopsis(remaining, FileLimits(6, 100), settings), shared, False, 4, settings)
