@@ -191,9 +191,10 @@ def raise_rank_errors(
     is_descending: bool,
     is_nulls_first: bool,
     is_relative: bool,
+    is_undecided: np.ndarray,
     errors: np.ndarray,
 ) -> None:
-    """Raise `errors` on both sides, where a row `behind` could sort before a row `ahead` by the key in `cells`."""
+    """Mark both sides and raise their `errors`, where a row `behind` could sort before a row `ahead` by `cells`."""
     ahead_reach = behind_reach = -np.inf
     for row in ahead:
         ahead_reach = max(ahead_reach, _load_reach(cells, may_be_null, row, not is_descending))
@@ -206,10 +207,11 @@ def raise_rank_errors(
             magnitude = abs(_load_number(cells[0], row, 0.0))
             error = excess / magnitude if is_relative else np.inf
             errors[row], max_error = max(errors[row], error), max(max_error, error)
-            min_magnitude = min(min_magnitude, magnitude)
+            is_undecided[row], min_magnitude = True, min(min_magnitude, magnitude)
     for row in behind:
         excess = ahead_reach + _load_reach(cells, may_be_null, row, is_descending)
         if excess > 0:
+            is_undecided[row] = True
             errors[row] = max(errors[row], min(excess / min_magnitude, max_error) if is_relative else np.inf)
     if not (cells[0][1] or len(may_be_null)):
         return
@@ -222,10 +224,52 @@ def raise_rank_errors(
             break
     for row in value_side:
         if has_value and (_is_null(cells[0], row) or _is_marked(may_be_null, row)):
-            errors[row], has_misplaced_null = np.inf, True
+            is_undecided[row], errors[row], has_misplaced_null = True, np.inf, True
     for row in null_side[: len(null_side) * has_misplaced_null]:
-        if _is_null(cells[0], row) and not _is_always_null(cells, may_be_null, row):
-            errors[row] = np.inf
+        if not _is_always_null(cells, may_be_null, row):
+            is_undecided[row], errors[row] = True, np.inf if _is_null(cells[0], row) else errors[row]
+
+
+@_compile_helper
+def _load_position(
+    cells: IntervalBuffers, may_be_null: np.ndarray, row: int, order: tuple[bool, bool], is_latest: bool
+) -> float:
+    """Return the earliest or the latest position of a row in `order`, which is (is_descending, is_nulls_first)."""
+    is_descending, is_nulls_first = order
+    can_be_null = _is_null(cells[0], row) or _is_marked(may_be_null, row)
+    if _is_always_null(cells, may_be_null, row) or (can_be_null and is_nulls_first != is_latest):
+        return -np.inf if is_nulls_first else np.inf
+    reach = _load_reach(cells, may_be_null, row, is_latest != is_descending)
+    return reach if is_latest else -reach
+
+
+@_compile_kernel
+def locate_ties(
+    cells: IntervalBuffers,
+    may_be_null: np.ndarray,
+    ahead: np.ndarray,
+    behind: np.ndarray,
+    is_descending: bool,
+    is_nulls_first: bool,
+    ahead_ties: np.ndarray,
+    behind_ties: np.ndarray,
+) -> int:
+    """Give each row the number of a tie that it could have with the other side, or 0. Return the number of ties.
+
+    They are at the latest position ahead and at the earliest behind. The rows of any other tie are undecided anyway.
+    """
+    order, latest, earliest = (is_descending, is_nulls_first), -np.inf, np.inf
+    for row in ahead:
+        latest = max(latest, _load_position(cells, may_be_null, row, order, True))
+    for row in behind:
+        earliest = min(earliest, _load_position(cells, may_be_null, row, order, False))
+    if latest < earliest:
+        return 0
+    for rows, ties, is_latest in ((ahead, ahead_ties, True), (behind, behind_ties, False)):
+        for index, row in enumerate(rows):
+            position = _load_position(cells, may_be_null, row, order, is_latest)
+            ties[index] = 1 if position == latest else 2 * (position == earliest)
+    return 1 + (latest != earliest)
 
 
 @_compile_helper
@@ -296,6 +340,7 @@ def compile_cell_kernels() -> None:
     has_misleading_cell(cells, mask, False)
     raise_relative_errors(cells, mask, 0.0, errors)
     mark_visible_errors(cells, True, 0.0, 0.0, mask, mask)
-    raise_rank_errors(cells, mask, rows, rows, True, True, True, errors)
+    raise_rank_errors(cells, mask, rows, rows, True, True, True, mask, errors)
+    locate_ties(cells, mask, rows, rows, True, True, np.empty(1, np.uint8), np.empty(1, np.uint8))
     scale_cells(cells, mask, 1.0, False, np.empty((3, 1)), np.zeros((2, 1), np.uint8), mask)
     write_decimals(numbers, 1.0, np.empty((1, 2), np.int64), np.zeros(1, np.uint8))

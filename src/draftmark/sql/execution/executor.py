@@ -96,7 +96,7 @@ def _mark_possible_nulls(frame: Frame, key_count: int) -> Frame:
         may_be_null = ~is_certain & ~(get_null_mask(column.low) & get_null_mask(column.estimate))
         may_be_null |= False if column.may_be_null is None else column.may_be_null
         columns.append(Interval(pc.if_else(is_likely, column.estimate, None), column.low, column.high, may_be_null))
-    return Frame(columns, frame.row_count)
+    return Frame(columns, frame.row_count, is_certain=is_certain)
 
 
 def _load_rows(scan: PreviewScan, rows: pa.Table) -> Frame:
@@ -118,11 +118,14 @@ def _build_lookup_table(subquery: Subquery, frame: Frame) -> LookupTable:
     _, row_indices = encode_groups(keys, frame.row_count)
     row_indices = row_indices[has_key[row_indices]]
     if subquery.kind == "join" and len(row_indices) < has_key.sum():
+        if not (is_certain := fill_mask(frame.is_certain, frame.row_count)).all():
+            _build_lookup_table(subquery, frame.take_rows(np.flatnonzero(is_certain)))  # It raises a certain error.
+            raise build_needs_exact_error("the estimates do not decide whether a key of a JOIN has several rows")
         index = int(np.setdiff1d(np.flatnonzero(has_key), row_indices)[0])
         example = ", ".join(str(key[index])[:80] for key in keys)
         hint = f"its key {example} has duplicates" if type(subquery.stage.outputs[0]) is not Constant else ""
         raise build_unsupported_error("a JOIN that matches several rows of the joined table or subquery", hint)
-    return LookupTable(frame.take_rows(row_indices), subquery.key_count, not has_key.all())
+    return LookupTable(replace(frame, is_certain=None).take_rows(row_indices), subquery.key_count, not has_key.all())
 
 
 class _Executor:
@@ -148,9 +151,8 @@ class _Executor:
             projection = project_rows(
                 stage, await self._load_frame(source, keeps_possible_rows, is_empty), keeps_possible_rows
             )
-        if projection.selection_errors is not None:
-            self.max_selection_error = projection.selection_errors.max(initial=self.max_selection_error)
-            self.contender_ratio *= projection.compute_contender_ratio(keeps_possible_rows)
+        self.max_selection_error = max(self.max_selection_error, projection.compute_selection_error())
+        self.contender_ratio *= projection.compute_contender_ratio(keeps_possible_rows)
         self.contender_ratio = max(self.contender_ratio, sibling_ratio)
         return projection
 
@@ -163,8 +165,9 @@ class _Executor:
 
     async def _run_subquery(self, subquery: Subquery, needs_certain_rows: bool, is_empty: bool) -> None:
         frame = await self._load_frame(subquery.stage, needs_certain_rows, is_empty)
-        if needs_certain_rows and frame.is_certain is not None and not frame.is_certain.all():
-            if not subquery.allows_uncertain_rows:
+        # The groups that a series limit lists would count as having rows, even if it has them only as possible groups.
+        if (exists := frame.is_certain if needs_certain_rows else frame.has_rows) is not None and not exists.all():
+            if not (needs_certain_rows and subquery.allows_uncertain_rows):
                 raise build_needs_exact_error("the estimates do not decide which rows a subquery has")
             frame = _mark_possible_nulls(frame, subquery.key_count)
         self._tables[subquery.index] = _build_lookup_table(subquery, frame)
@@ -191,7 +194,8 @@ class _Executor:
         return Frame([], 1)
 
     async def _run_window_scan(self, scan: WindowScan, keeps_possible_rows: bool, is_empty: bool) -> Frame:
-        frame = append_windows(scan, await self._load_frame(scan.source, True, is_empty))
+        frame, contender_count = append_windows(scan, await self._load_frame(scan.source, True, is_empty))
+        self.contender_ratio = max(self.contender_ratio, contender_count)
         if scan.listed_groups is not None:
             listed = await self._load_frame(scan.listed_groups, True, is_empty)
             is_selected = pc.is_in(pa.array(listed.group_ids, pa.string()), pa.array(frame.group_ids, pa.string()))

@@ -12,7 +12,7 @@ from draftmark.sql.evaluation.evaluator import check_concatenation_bytes
 from draftmark.sql.evaluation.frames import Frame, fill_mask, is_exact_interval
 from draftmark.sql.execution.cell_errors import compute_relative_errors, raise_row_errors
 from draftmark.sql.execution.cell_limit import check_cell_count
-from draftmark.sql.execution.contenders import compute_selection_errors
+from draftmark.sql.execution.contenders import Contenders, count_undecided_steps, find_contenders
 from draftmark.sql.execution.group_ids import assign_group_ids
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.scaled_cells import evaluate_column
@@ -36,11 +36,11 @@ def compute_miss_rate_share(contender_ratio: float) -> float:
 
 @dataclass(slots=True)
 class Projection:
-    """`frame` has the outputs of the source's rows at `indices`. `selection_errors` has a value for each source row."""
+    """`frame` has the outputs of the source's rows at `indices`."""
 
     stage: Stage
     frame: Frame
-    selection_errors: np.ndarray | None
+    contenders: Contenders | None
     selection: FilteredFrame
     _row_errors: tuple[float, np.ndarray, float] | None = None  # A max_absolute_error, the errors and their maximum.
 
@@ -81,36 +81,46 @@ class Projection:
             may_be_empty &= ~is_blank
         return is_wide | may_be_empty
 
+    def compute_selection_error(self) -> float:
+        return 0.0 if self.contenders is None else float(self.contenders.errors.max(initial=0))
+
     def compute_contender_ratio(self, keeps_possible_rows: bool) -> float:
-        """Return the number of rows that the stage might select, per row that it selects."""
-        stage, errors, listed, ratio = self.stage, self.selection_errors, self.indices, 1.0
-        if errors is None:
-            return ratio
-        if len(listed):
-            ratio += int(np.count_nonzero(errors) - np.count_nonzero(errors[listed])) / len(listed)
-        can_pass, source = self.selection.can_pass, self.selection.frame
-        if keeps_possible_rows and can_pass is not None and collect_measures(stage.condition, stage.source):
-            # The bounds of a later aggregate rest on the rows that certainly pass, and on those that certainly fail.
-            _, is_certain, has_rows, is_selected = (fill_mask(mask, source.row_count) for mask in source.masks)
-            undecided_count = int(np.count_nonzero(can_pass & has_rows & ~is_certain))
-            counts = [int(np.count_nonzero(mask)) for mask in (is_selected, is_certain, ~can_pass)]
-            ratio = max([ratio, *(1 + undecided_count / count for count in counts if count)])
-        return ratio
+        """Return the number of intervals whose misses one cell of the result can gather.
+
+        For a listed row, that is the number of rows that the stage might select, per row that it selects.
+        """
+        listed, ratio = self.indices, 1.0
+        if self.contenders is not None and len(listed):
+            is_undecided = self.contenders.is_undecided
+            ratio += int(np.count_nonzero(is_undecided) - np.count_nonzero(is_undecided[listed])) / len(listed)
+        return max(ratio, 1 + self._count_undecided_tests()) if keeps_possible_rows else ratio
+
+    def _count_undecided_tests(self) -> int:
+        """Count the rows that are near a threshold. Any of them that misses it can falsify a later aggregate."""
+        stage, selection, counts = self.stage, self.selection, [0]
+        if selection.can_pass is not None and collect_measures(stage.condition, stage.source):
+            has_rows = fill_mask(selection.frame.has_rows, selection.frame.row_count)
+            counts.append(int(np.count_nonzero(selection.can_pass & ~selection.must_pass & has_rows)))
+        counts += [
+            count_undecided_steps(output, stage.source, column)
+            for output, column in zip(stage.outputs, self.frame.columns, strict=True)
+        ]
+        return max(counts)
 
     def include_contenders(self) -> Frame:
         """Return `frame` with every row that LIMIT and OFFSET might select, for an operator that combines rows."""
-        stage, errors, source = self.stage, self.selection_errors, self.selection.frame
+        stage, source = self.stage, self.selection.frame
         is_cut = stage.offset > 0 or (len(self.indices) == stage.limit and stage.limit < source.row_count)
-        if errors is None or not is_cut or not errors.any():
+        if self.contenders is None or not is_cut or not (is_undecided := self.contenders.is_undecided).any():
             return self.frame
         if not fill_mask(source.is_certain, source.row_count)[
             np.append(self.selection.skipped_indices, self.indices)
         ].all():
             raise build_needs_exact_error("the estimates do not decide which rows a subquery's LIMIT or OFFSET selects")
-        indices = np.concatenate([self.indices, np.setdiff1d(np.flatnonzero(errors), self.indices)])
+        indices = np.concatenate([self.indices, np.setdiff1d(np.flatnonzero(is_undecided), self.indices)])
         frame = source.take_rows(indices, stage.output_slot_indices)
         is_selected = np.arange(len(indices)) < len(self.indices)
-        frame = replace(frame, is_likely=is_selected, is_certain=errors[indices] == 0, is_selected=is_selected)
+        frame = replace(frame, is_likely=is_selected, is_certain=~is_undecided[indices], is_selected=is_selected)
         return _evaluate_outputs(stage, frame)
 
 
@@ -128,8 +138,8 @@ def project_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Proje
     if selection.indices is None:
         return Projection(stage, _evaluate_outputs(stage, selection.frame), None, selection)
     frame = selection.frame.take_rows(selection.indices, stage.output_slot_indices, are_distinct=True)
-    errors = compute_selection_errors(stage, selection, keeps_possible_rows)
-    return Projection(stage, _evaluate_outputs(stage, frame), errors, selection)
+    contenders = find_contenders(stage, selection, keeps_possible_rows)
+    return Projection(stage, _evaluate_outputs(stage, frame), contenders, selection)
 
 
 class GroupSelector:
@@ -197,10 +207,10 @@ class GroupSelector:
             return np.arange(0), np.arange(0)  # The executor gets the same error, and checks that it is certain.
         listed = projection.indices
         is_wide = projection.find_wide_rows(ErrorTarget(max_error, max_absolute_error, is_visible_only))
-        if projection.selection_errors is None:
+        if projection.contenders is None:
             return listed[is_wide], listed[:0]
-        is_contender = projection.selection_errors > max_error
+        is_contender = projection.contenders.errors > max_error
         is_wide |= is_contender[listed]
         is_contender[listed] = False
         contenders = np.flatnonzero(is_contender)
-        return listed[is_wide], contenders[np.argsort(-projection.selection_errors[contenders])]
+        return listed[is_wide], contenders[np.argsort(-projection.contenders.errors[contenders])]

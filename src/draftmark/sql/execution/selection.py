@@ -20,10 +20,13 @@ _SortColumns = list[tuple[pa.Array, bool]]
 
 
 class FilteredFrame(NamedTuple):
-    frame: Frame  # With the condition applied to its existence masks.
+    source: Frame
+    frame: Frame  # `source` with the condition applied to its existence masks.
     indices: np.ndarray | None  # The selected rows in order, or None for all rows.
     skipped_indices: np.ndarray = np.arange(0)  # The rows that OFFSET skips, in order.
-    can_pass: np.ndarray | None = None  # The mask of the rows that may pass the condition, if there is one.
+    # The masks of the rows that may pass the condition, if there is one, and of those that certainly do.
+    can_pass: np.ndarray | None = None
+    must_pass: np.ndarray = np.zeros(0, np.bool_)
 
 
 def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _SortColumns:
@@ -97,13 +100,14 @@ def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
 
 def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> FilteredFrame:
     """With `keeps_possible_rows`, a row stays unless the condition is certainly false, so that a count has bounds."""
+    source = frame
     if stage.offset and frame.is_certain is not None and not frame.is_certain.all():
         frame = replace(frame, is_certain=np.zeros(frame.row_count, dtype=np.bool_))
     is_ordered = bool(stage.sort_keys) or stage.limit is not None or stage.offset > 0
     if stage.condition == TRUE:
         if not is_ordered:
-            return FilteredFrame(frame, None)
-        indices, can_pass = _choose_rows(stage, frame), None
+            return FilteredFrame(source, frame, None)
+        indices, outcomes = _choose_rows(stage, frame), []
     else:
         is_true, is_always_true, can_pass = evaluate_condition(stage.condition, frame)
         is_likely, is_certain, _, is_selected = (fill_mask(mask, frame.row_count) for mask in frame.masks)
@@ -113,8 +117,8 @@ def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Filter
             is_certain=is_certain & is_always_true,
             is_selected=is_selected & is_true,
         )
-        indices = np.flatnonzero(can_pass if keeps_possible_rows else is_true)
+        indices, outcomes = np.flatnonzero(can_pass if keeps_possible_rows else is_true), [can_pass, is_always_true]
         if is_ordered:
             slot_indices = collect_slot_indices(key.expression for key in stage.sort_keys)
             indices = indices[_choose_rows(stage, frame.take_rows(indices, slot_indices))]
-    return FilteredFrame(frame, indices[stage.offset :], indices[: stage.offset], can_pass)
+    return FilteredFrame(source, frame, indices[stage.offset :], indices[: stage.offset], *outcomes)

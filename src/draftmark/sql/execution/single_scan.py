@@ -19,9 +19,8 @@ class SingleScan(NamedTuple):
     selector: GroupSelector
 
     def build_result(self, estimates: GroupEstimates, max_absolute_error: float) -> SelectResult:
-        projection, selection_error = self.selector.project_groups(estimates), float(estimates.selection_error)
-        if projection.selection_errors is not None:
-            selection_error = float(projection.selection_errors.max(initial=selection_error))
+        projection = self.selector.project_groups(estimates)
+        selection_error = max(projection.compute_selection_error(), float(estimates.selection_error))
         frame = projection.frame
         table = build_table(self.plan, convert_outputs(self.plan, frame), frame.has_rows, frame.row_count)
         max_error = max(selection_error, projection.compute_max_error(max_absolute_error))

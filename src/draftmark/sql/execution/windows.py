@@ -26,6 +26,7 @@ from draftmark.sql.evaluation.vectors import (
     widen_for_sum,
 )
 from draftmark.sql.execution.cell_limit import check_cell_count
+from draftmark.sql.execution.contenders import count_undecided_steps
 from draftmark.sql.execution.selection import sort_frame
 from draftmark.sql.expressions import NUMBER_TYPES, Call, SortKey, SqlType, build_needs_exact_error
 from draftmark.sql.planning.plan import WindowScan
@@ -93,7 +94,8 @@ class _SortedRows:
                 overlaps = _find_overlaps(key, interval, _find_runs(keys, row_count)[0])
             keys.append(interval.estimate)
         self._overlaps = overlaps or (positions, positions + 1)
-        self._has_known_position = self._overlaps[1] - self._overlaps[0] == 1
+        overlap_counts = self._overlaps[1] - self._overlaps[0]
+        self._has_known_position, self.max_overlap_count = overlap_counts == 1, int(overlap_counts.max(initial=1))
         self._peers = _find_runs(keys, row_count)
         self._offsets = window.frame.start, window.frame.end
         origins = (positions, positions + 1) if window.frame.is_rows else self._peers
@@ -174,7 +176,7 @@ def _remove_bounds(interval: Interval, is_unbounded: np.ndarray, sql_type: SqlTy
     return Interval(interval.estimate, low, high, may_be_null)
 
 
-def _evaluate_window(call: Call, frame: Frame) -> Interval:
+def _evaluate_window(call: Call, scan: WindowScan, frame: Frame) -> tuple[Interval, int]:
     name, operand, rows = call.parameter.name, call.arguments[0], _SortedRows(Window.from_call(call), frame)
     operands = evaluate_expression(operand, rows.frame)
     vector = load_interval(operands, operand.type)
@@ -186,15 +188,18 @@ def _evaluate_window(call: Call, frame: Frame) -> Interval:
         results, is_unbounded = store_vector(totals, call.type), rows.find_unbounded_sums(name)
     if is_unbounded.any():
         results = _remove_bounds(results, is_unbounded, call.type)
-    return take_interval(results, pa.array(np.argsort(rows.order)))
+    contender_count = max(rows.max_overlap_count, count_undecided_steps(operand, scan.source, operands))
+    return take_interval(results, pa.array(np.argsort(rows.order))), contender_count
 
 
-def append_windows(scan: WindowScan, frame: Frame) -> Frame:
+def append_windows(scan: WindowScan, frame: Frame) -> tuple[Frame, int]:
+    """Also return the number of rows whose intervals must all hold for the bounds of one cell."""
     check_cell_count(frame.row_count, len(frame.columns) + len(scan.calls))
-    columns = list(frame.columns)
+    columns, max_contender_count = list(frame.columns), 1
     for call in scan.calls:
-        results = _evaluate_window(call, frame)
+        results, contender_count = _evaluate_window(call, scan, frame)
+        max_contender_count = max(max_contender_count, contender_count)
         if not scan.get_column_measures(len(columns)):  # The result would have no columns for its bounds.
             require_exact(results, "a window function of group keys")
         columns.append(results)
-    return replace(frame, columns=columns)
+    return replace(frame, columns=columns), max_contender_count

@@ -40,6 +40,11 @@ from draftmark.sql.time_zones import DAY_US
 
 _PlanT = TypeVar("_PlanT", "AggregateScan", "Stage", "SelectPlan")
 
+# These have a step only if an argument has one. Whether an estimate may be NULL follows from hard limits.
+_STEPLESS_NAMES = frozenset(
+    {"case", "cast", "and", "or", "not", "is_true", "is_null", "unless_empty", "clamp", "ln", "log"}
+)
+
 MAX_JOINED_ROW_COUNT = 1_000_000
 # The metadata tells this column from an output of the same name.
 MAY_BE_EMPTY_FIELD = pa.field("may_be_empty", pa.bool_(), metadata={b"draftmark": b"may_be_empty"})
@@ -225,7 +230,7 @@ class Subquery:
     kind: Literal["join", "scalar", "in"]
     stage: "Stage"
     key_count: int
-    # It has a LIMIT and the query groups by its keys, so it decides only which groups are listed, as LIMIT does.
+    # It has a LIMIT and decides only which groups the query lists, as LIMIT does, and none of their values.
     is_series_limit: bool
     # A LEFT JOIN reads only its estimates, so a row that may not exist just makes them possibly NULL.
     allows_uncertain_rows: bool = False
@@ -355,13 +360,27 @@ def collect_measures(expression: Expression, source: StageSource) -> frozenset[M
     return expression.parameter.measures if expression.name == "lookup" else frozenset().union(*measures)
 
 
+def _is_continuous(call: Call) -> bool:
+    return call.name in ("+", "add_totals", "-", "*", "unscale", "sqrt", "lookup") or (
+        call.name in ("/", "cast") and call.type in FRACTIONAL_TYPES
+    )
+
+
+def has_steps(expression: Expression, source: StageSource) -> bool:
+    """Return whether `expression` compares or rounds estimates, so that their errors do not cancel over many rows."""
+    return any(
+        type(node) is Call
+        and node.name not in _STEPLESS_NAMES
+        and not _is_continuous(node)
+        and bool(collect_measures(node, source))
+        for node in walk_expression(expression)
+    )
+
+
 def _can_lose_width(expression: Expression, source: StageSource) -> bool:
     if type(expression) is not Call:
         return False
-    is_continuous = expression.name in ("+", "add_totals", "-", "*", "unscale", "sqrt", "lookup") or (
-        expression.name in ("/", "cast") and expression.type in FRACTIONAL_TYPES
-    )
-    if is_continuous:
+    if _is_continuous(expression):
         return any(_can_lose_width(argument, source) for argument in expression.arguments)
     return bool(collect_measures(expression, source))
 

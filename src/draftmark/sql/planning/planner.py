@@ -47,7 +47,7 @@ from draftmark.sql.planning.plan import (
     TableRows,
 )
 from draftmark.sql.planning.relations import SINGLE_ROW_KEYS, LookupSource, Relation, join_relations, unify_keys
-from draftmark.sql.planning.rewrites import split_branches
+from draftmark.sql.planning.series_limits import selects_only_groups
 from draftmark.sql.planning.stages import (
     MAX_PREVIEW_ROW_COUNT,
     build_aggregate_stage,
@@ -169,15 +169,12 @@ class _Planner:
             row_count = 2 if source.kind == "scalar" else MAX_JOINED_ROW_COUNT + 1
             select = replace(select, group_by=outputs) if source.kind == "in" else replace(select, limit=row_count)
         stage = self.build_stage(select, relation, True, MAX_JOINED_ROW_COUNT + 1)
-        is_series_limit = isinstance(relation.source, Stage) and relation.source.limit is not None
-        is_series_limit &= not reader.grouping_sets
-        if is_series_limit:
-            group_values = {value for key in reader.group_by or () for _, value in [(TRUE, key), *split_branches(key)]}
-            is_series_limit = group_values.issuperset(source.outer_keys)
+        is_limited = isinstance(relation.source, Stage) and relation.source.limit is not None
         is_keyed = source.outer_keys is not SINGLE_ROW_KEYS
         is_optional = source.is_left_join and reads_stage and _reads_only_estimates(reader, source.index)
         key_count = len(source.outer_keys)
-        return Subquery(source.index, source.kind, stage, key_count, is_series_limit and is_keyed, is_optional)
+        is_series_limit = is_limited and is_keyed and selects_only_groups(source, reader)
+        return Subquery(source.index, source.kind, stage, key_count, is_series_limit, is_optional)
 
     def _plan_source(self, source: FromItem | None) -> Relation:
         if source is None:
