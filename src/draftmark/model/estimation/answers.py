@@ -103,7 +103,8 @@ def build_count(result: CellResults, listed: np.ndarray, target: int, may_be_emp
 def _mark_values(result: CellResults, listed: np.ndarray, min_count: int, values: np.ndarray) -> tuple:
     """Mark the groups that can have `min_count` values, that can also have fewer, and that probably have none.
 
-    Also return the sums of the first two, and the largest magnitude. Set the `values` of groups outside the first to 0.
+    Also return the sums of the first two, and the largest magnitude of a value or a partial sum. Set the `values` of
+    groups outside the first to 0.
     """
     masks, bounded_count, nullable_count, magnitude = np.zeros((3, len(listed)), np.bool_), 0, 0, 0.0
     for group, cell in enumerate(listed):
@@ -111,7 +112,9 @@ def _mark_values(result: CellResults, listed: np.ndarray, min_count: int, values
             values[:, group] = 0
             continue
         masks[0, group], low, high = True, result.extremes[cell, LOW], result.extremes[cell, HIGH]
-        bounded_count, magnitude = bounded_count + 1, max(magnitude, -low, high, -values[1, group], values[2, group])
+        cancelled = max(min(-low, high), 0.0) * result.count_limits[cell, VALUES, HIGH]
+        bounded_count += 1
+        magnitude = max(magnitude, -low, high, max(-values[1, group], values[2, group]) + cancelled)
         if result.count_limits[cell, VALUES, LOW] < min_count:
             nullable_count += 1
             row_count, value_count = result.intervals[cell, ROWS, CENTER], result.intervals[cell, VALUES, CENTER]
@@ -119,11 +122,16 @@ def _mark_values(result: CellResults, listed: np.ndarray, min_count: int, values
     return masks, bounded_count, nullable_count, magnitude
 
 
-def _allow_for_rounding(values: np.ndarray, extremes: np.ndarray, term_counts: np.ndarray | int) -> None:
-    """Widen the bounds where float64 cannot hold an integer result, or its terms."""
-    magnitudes = np.abs(extremes).max(1)
-    magnitudes = np.where(magnitudes >= _MAX_EXACT_INTEGER, magnitudes * term_counts, np.abs(values[1:]))
-    values[1:] += np.where(magnitudes >= _MAX_EXACT_INTEGER, magnitudes, 0) * [[-_ROUNDING_SHARE], [_ROUNDING_SHARE]]
+def _allow_for_rounding(values: np.ndarray, extremes: np.ndarray, counts: np.ndarray, function: str) -> None:
+    """Widen the bounds where float64 cannot hold an integer result, its terms, or their partial sums."""
+    largest, bounds = np.abs(extremes).max(1), np.abs(values[1:])
+    cancelled = np.minimum(-extremes[:, LOW], extremes[:, HIGH]).clip(0) * (function in ("sum", "avg"))
+    if function == "sum":
+        magnitudes = np.where(largest >= _MAX_EXACT_INTEGER, largest * counts, bounds + cancelled * counts)
+    else:
+        magnitudes = np.where(largest >= _MAX_EXACT_INTEGER, largest, bounds + cancelled)
+    is_rounded = np.maximum(magnitudes, cancelled * counts) >= _MAX_EXACT_INTEGER
+    values[1:] += np.where(is_rounded, magnitudes, 0) * [[-_ROUNDING_SHARE], [_ROUNDING_SHARE]]
 
 
 def build_value(
@@ -136,7 +144,7 @@ def build_value(
     has_estimate, is_all_valid = has_bounds, bounded_count == len(listed)
     if is_integer and magnitude >= _MAX_EXACT_INTEGER:
         extremes = np.where(has_bounds[:, None], result.extremes[listed], 0)
-        _allow_for_rounding(values, extremes, result.count_limits[listed, VALUES, HIGH] if function == "sum" else 1)
+        _allow_for_rounding(values, extremes, result.count_limits[listed, VALUES, HIGH], function)
         values = values.clip(0) if function == "stddev" else values
     if is_integer and function in ("sum", "min", "max") and _round_to_integers(values) < 2.0**63:
         values = values.astype(np.int64)

@@ -162,8 +162,26 @@ def compute_substitutes(cell: Any, mean: float) -> tuple[float, float]:
 
 
 @compile_helper
+def _has_negligible_rounding(cell: Any) -> bool:
+    """Return whether the grids resolve a sum of floats as precisely as a scan would, whose order is arbitrary too."""
+    total, share = cell.limits[SUM, LOW], _NEGLIGIBLE_ROUNDING + 4 * UNIT_ROUNDOFF * cell.limits[ROWS, HIGH]
+    return total == cell.limits[SUM, HIGH] and cell.rounding <= share * abs(total)
+
+
+@compile_helper
+def _limit_sum(cell: Any) -> tuple[float, float]:
+    """Return the hard limits, rounded outward, but not beyond 0 if all values have one sign."""
+    low, high = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
+    if cell.extremes[LOW] >= 0:
+        low, high = max(low, 0.0), max(high, 0.0)
+    if cell.extremes[HIGH] <= 0:
+        low, high = min(low, 0.0), min(high, 0.0)
+    return low, high
+
+
+@compile_helper
 def _limit_mean(cell: Any, min_count: float, max_count: float) -> tuple[float, float]:
-    min_sum, max_sum = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
+    min_sum, max_sum = _limit_sum(cell)
     minimum = max(cell.extremes[LOW], min_sum / (max_count if min_sum > 0 else min_count))
     return minimum, max(min(cell.extremes[HIGH], max_sum / (min_count if max_sum > 0 else max_count)), minimum)
 
@@ -174,9 +192,10 @@ def bound_unread_cell(cell: Any, totals: Any, matches: Any, substitutes: Any, ha
     for target in range(SUM + 1 if has_value else VALUES):
         model = cell.resolved[target] + cell.model[target] + totals[target]
         model += substitutes[target - VALUES] * cell.model[UNSUMMED] if target != ROWS else 0.0
-        rounding = cell.rounding if target == SUM else 0.0
-        low, high = cell.limits[target, LOW] - rounding, cell.limits[target, HIGH] + rounding
-        low = low if target == SUM else max(low, matches[target])
+        if target == SUM:
+            low, high = _limit_sum(cell)
+        else:
+            low, high = max(cell.limits[target, LOW], matches[target]), cell.limits[target, HIGH]
         _store_interval(model, np.inf, np.inf, low, high, np.inf, results[target])
     if has_value:
         low, high = _limit_mean(cell, max(cell.limits[VALUES, LOW], 1.0), max(cell.limits[VALUES, HIGH], 1.0))
@@ -219,6 +238,7 @@ def bound_cells(
     levels: np.ndarray,
     quantile: float,
     has_value: bool,
+    is_integer: bool,
     all_results: np.ndarray,
 ) -> float:
     """Fill `all_results[cell, target, (CENTER, LOWER, UPPER, VARIANCE)]` for the cells `indices`.
@@ -252,12 +272,12 @@ def bound_cells(
             _store_interval(totals[target], down, up, minimum, maximum, variance, results[target])
         if not has_value:
             continue
-        if cell.rounding <= (_NEGLIGIBLE_ROUNDING + 4 * UNIT_ROUNDOFF * cell.limits[ROWS, HIGH]) * abs(totals[SUM]):
+        if not is_integer and _has_negligible_rounding(cell):
             cell.rounding = 0
         negative, positive = _bound_value_residuals(cell, sums, 0.0, substitutes)
         variance = sums.variances[SUM] + cell.resolved[NOISE] + _sum_noise(coefficients, feature_totals[index])
         down, up = solve_distance(square, variance, negative, 0.0), solve_distance(square, variance, positive, 0.0)
-        minimum, maximum = cell.limits[SUM, LOW] - cell.rounding, cell.limits[SUM, HIGH] + cell.rounding
+        minimum, maximum = _limit_sum(cell)
         _store_interval(totals[SUM], down + cell.rounding, up + cell.rounding, minimum, maximum, variance, results[SUM])
         _bound_mean(cell, sums, square, substitutes, totals, results)
     return row_count

@@ -56,6 +56,7 @@ class PassSettings(NamedTuple):
     has_value: bool
     mean: float  # Guesses of the value's mean and mean magnitude.
     magnitude: float
+    is_integer: bool = False  # Whether the value is, so that only an exact sum may have zero width.
 
 
 @compile_kernel
@@ -154,7 +155,7 @@ def run_rounds(
 
     numba compiles a kernel's callees again as part of it, so only this function calls the large ones.
     """
-    (cell_count, feature_count, has_value, mean, magnitude), range_count = settings, len(ranges.groups)
+    (cell_count, feature_count, has_value, mean, magnitude, is_integer), range_count = settings, len(ranges.groups)
     cells, feature_totals = create_cells(cell_count), np.empty((cell_count, feature_count, UNSUMMED + 1))
     no_outlines, false = np.empty((0, 0)), cell_count < 0  # A literal would be another signature.
 
@@ -207,7 +208,7 @@ def run_rounds(
             return INTERRUPTED
         scan_residuals(table, unresolved.extents, plan, predictor, residuals)
         read_row_count += bound_cells(
-            cells, feature_totals, predictor, residuals, indices, levels, quantile, has_value, intervals
+            cells, feature_totals, predictor, residuals, indices, levels, quantile, has_value, is_integer, intervals
         )
         budget = effort.sampled_row_budget - read_row_count
         if not remaining_count or budget <= 0:

@@ -17,6 +17,7 @@ from draftmark.model.estimation.operands import (
     describe_operand,
     find_rounded_strata,
     guess_moments,
+    is_integer_operand,
     may_have_rounded_sums,
 )
 from draftmark.model.estimation.passes import PassRequest
@@ -135,7 +136,8 @@ def prepare_pass(
         cancelled, mean = magnitude - abs(mean), min(max(mean, low), high)
         magnitude = min(magnitude, max(-low, high), abs(mean) + cancelled)
     feature_count = FIRST_FILTER_FEATURE + 2 * control_count if control_count else 1
-    settings = PassSettings(grouping.cell_count, feature_count, operand is not None, mean, magnitude)
+    is_integer = operand is not None and is_integer_operand(view, operand)
+    settings = PassSettings(grouping.cell_count, feature_count, operand is not None, mean, magnitude, is_integer)
     buffer_fillers = {index: each.fill_buffers for index, each in all_computed.items()}
     ranges = grouping.divide_ranges(conditions)
     return PassRequest(compiled, ranges, settings, np.array(sorted(targets), np.int64), buffer_fillers)

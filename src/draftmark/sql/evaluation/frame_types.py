@@ -90,8 +90,9 @@ def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") 
     values = pc.call_function(rounding, [_remove_infinities(values)])
     if sql_type is SqlType.WIDE_INTEGER and (pc.max(pc.abs(values)).as_py() or 0) >= 2.0**63:
         return values.cast(WIDE_INTEGER_TYPE)
-    limit = np.nextafter(2.0**63, 0)
-    return _clip_values(values, -limit, limit).cast(frame_type, safe=False)
+    # No float64 equals the largest integer, and the one below it would not be an upper bound.
+    integers = _clip_values(values, -(2.0**63), np.nextafter(2.0**63, 0)).cast(frame_type, safe=False)
+    return pc.if_else(pc.greater_equal(values, 2.0**63), 2**63 - 1, integers)
 
 
 def _convert_to_decimals(arrays: list[pa.Array], scale: int) -> list[pa.Array]:
