@@ -1,6 +1,7 @@
 """An error in the callback of a pass's kernel reaches the caller, and the kernel's arrays are freed."""
 
 import gc
+import sys
 import tracemalloc
 
 import pytest
@@ -32,6 +33,7 @@ def test_timeout_between_scans_is_raised_and_leaks_nothing(monkeypatch, failing_
                 model_set.estimate_groups(aggregation, 0.95)
             assert len(calls) == failing_call_index + 1
         gc.collect()
+        sys._clear_type_cache()  # It keeps up to 4,096 of the attribute names that numba creates in each call.
         return tracemalloc.get_traced_memory()[0]
 
     monkeypatch.setattr(passes, "check_budget", check_budget)

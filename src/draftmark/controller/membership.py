@@ -69,13 +69,14 @@ class _Membership:
 
     async def run_surveys(self) -> None:
         while True:
-            self._survey = survey = await survey_nodes(self._context)
-            self._reports, self._stored_bytes = survey.reports, sum(survey.get_shard_bytes().values())
-            self._full_since_s = {
-                key: self._full_since_s.get(key, time.monotonic()) for key in survey.list_full_nodes()
-            }
-            self._record_change()
+            await self._update_survey()
             await asyncio.sleep(max(_MIN_SURVEY_INTERVAL_S, _SURVEY_INTERVAL_S_PER_NODE * len(self._topology.nodes)))
+
+    async def _update_survey(self) -> None:
+        self._survey = survey = await survey_nodes(self._context)
+        self._reports, self._stored_bytes = survey.reports, sum(survey.get_shard_bytes().values())
+        self._full_since_s = {key: self._full_since_s.get(key, time.monotonic()) for key in survey.list_full_nodes()}
+        self._record_change()
 
     async def run(self) -> None:
         available: set[str] = set()
@@ -110,6 +111,8 @@ class _Membership:
 
     async def _update_shards(self, available: set[str], evicted: set[str]) -> None:
         topology = self._topology
+        if topology.shards and available - self._reports.keys():  # A node that has just joined may lack space too.
+            await self._update_survey()
         await topology.refresh()
         if not topology.shards and len(topology.nodes) < topology.settings.initial_node_count:
             return
@@ -125,7 +128,7 @@ class _Membership:
             for node_count in (len(available), active_count)
         )
         has_enough_nodes = not replicas or len(available) >= min(REPLICA_COUNT, active_count)
-        if shard_count > len(replicas) and has_enough_nodes:
+        if shard_count > len(replicas) and has_enough_nodes and (not replicas or planner.has_space_for_shards()):
             # The first placement waits for nodes that have registered and not yet answered, to stay balanced.
             if replicas or len(available | evicted) >= topology.settings.initial_node_count:
                 await self._create_shards(planner, shard_count - len(replicas))
@@ -183,7 +186,11 @@ class _Membership:
             return list(itertools.chain(*itertools.islice(swaps, max(0, max_move_count - active_move_count) // 2)))
 
         def plan_changes() -> list[int]:
-            moves = itertools.chain(planner.plan_repairs(stalled_ids + idle_ids), planner.plan_rebalancing(idle_ids))
+            moves = itertools.chain(
+                planner.plan_repairs(stalled_ids + idle_ids),
+                planner.plan_space_repairs(idle_ids),
+                planner.plan_rebalancing(idle_ids),
+            )
             shard_ids = list(itertools.islice(moves, min(move_count, _MAX_SHARDS_PER_TRANSACTION)))
             primaries = itertools.islice(planner.plan_primaries(idle_ids), _MAX_SHARDS_PER_TRANSACTION)
             return shard_ids or list(primaries) or plan_swaps()

@@ -36,7 +36,7 @@ class ReplicaPlanner(PlacementRules):
 
     Replicas are only added to `available_node_ids`. Replicas on `evicted_node_ids` (draining, or unreachable past the
     replacement delay) are moved. Other nodes are briefly unreachable: their shards are not rebalanced.
-    An existing shard gets a new replica only where `space` allows it.
+    A shard gets a new replica only where `space` allows it, unless the cluster's first shards fit nowhere else.
     """
 
     def __init__(
@@ -59,14 +59,22 @@ class ReplicaPlanner(PlacementRules):
         self._replica_counts = Counter(node_id for members in replicas.values() for node_id in members)
         self._primary_counts = Counter(members[0] for members in replicas.values())
 
+    def has_space_for_shards(self) -> bool:
+        """Return whether enough nodes have space for all replicas of a new shard."""
+        spare_bytes = self._initial_spare_bytes.values()
+        return sum(each >= 0 for each in spare_bytes) >= min(REPLICA_COUNT, len(spare_bytes))
+
     def add_shards(self, shard_ids: Collection[int]) -> None:
         """Place new shards: all primaries first, so that followers balance the rest. Requires an available node."""
+        node_ids = list(self._available)
+        if self.has_space_for_shards():
+            node_ids = [key for key in node_ids if self._initial_spare_bytes[key] >= 0]
         for shard_id in shard_ids:
-            primary = min(self._available, key=lambda key: (self._primary_counts[key], self._replica_counts[key]))
+            primary = min(node_ids, key=lambda key: (self._primary_counts[key], self._replica_counts[key]))
             self._set_replicas(shard_id, (primary,))
         for shard_id in shard_ids:
             members = self.replicas[shard_id]
-            while len(members) < REPLICA_COUNT and (node_id := self._choose_node(members, members, self._available)):
+            while len(members) < REPLICA_COUNT and (node_id := self._choose_node(members, members, node_ids)):
                 members += (node_id,)
             self._set_replicas(shard_id, members)
 
@@ -84,6 +92,19 @@ class ReplicaPlanner(PlacementRules):
                 yield shard_id
             elif any(node_id not in members for node_id in self._available):
                 self.unplaced_shard_ids.append(shard_id)
+
+    def plan_space_repairs(self, shard_ids: Collection[int]) -> Iterator[int]:
+        """Move one replica of each shard that refuses rows for lack of space, yielding each changed shard id."""
+        for shard_id in filter(self._is_movable, shard_ids if self._space.refusing_node_ids else ()):
+            members = self.replicas[shard_id]
+            refusing = [node_id for node_id in members if node_id in self._space.refusing_node_ids]
+            if 2 * len(refusing) < len(members):
+                continue
+            kept = [node_id for node_id in members if node_id != refusing[-1]]
+            if added := self._choose_node(members, kept, self._list_nodes_with_space(shard_id)):
+                self._set_replicas(shard_id, _replace_node(members, refusing[-1], added))
+                self._moved_shard_ids.add(shard_id)
+                yield shard_id
 
     def plan_rebalancing(self, shard_ids: Collection[int]) -> Iterator[int]:
         """Move one replica per shard to a further zone or host, or a node with fewer. Yield the changed shard ids."""

@@ -28,6 +28,7 @@ class SpaceBudget:
         self._free_bytes: dict[_Disk, int] = {}
         self._reserve_bytes: dict[_Disk, int] = {}
         self._stored_bytes: Counter[_Disk] = Counter()
+        self.refusing_node_ids: set[str] = set()  # Those with too little space to accept rows.
         self._shard_bytes: Counter[int] = Counter()
         complete: set[tuple[int, str]] = set()
         for node_id, report in reports.items():
@@ -36,6 +37,8 @@ class SpaceBudget:
             disk = self._disks[node_id] = (nodes[node_id].host_id, report.disk_id)
             self._free_bytes[disk] = report.disk_free_bytes
             self._reserve_bytes[disk] = Reserve.PLACEMENT.compute_bytes(report.disk_total_bytes)
+            if report.disk_free_bytes < Reserve.ROWS.compute_bytes(report.disk_total_bytes):
+                self.refusing_node_ids.add(node_id)
             for status in report.replicas:
                 self._stored_bytes[disk] += status.stored_bytes
                 self._shard_bytes[status.shard_id] = max(self._shard_bytes[status.shard_id], status.stored_bytes)
