@@ -9,8 +9,11 @@ import pytest
 
 from draftmark.controller import delta_jobs
 from draftmark.controller.deltas import DeltaCollector
+from draftmark.controller.merger_history import MergerHistory
 from draftmark.controller.view import Cut, ViewManifest
 from draftmark.storage.model_transfer import SuspectNodes
+
+SCHEMA = SimpleNamespace(table_id="table", name="table")
 
 
 @pytest.mark.parametrize(("has_delta_finished", "expected_lagging_ids"), [(True, set()), (False, {1})])
@@ -36,10 +39,7 @@ def test_a_silent_shard_discards_only_an_unfinished_delta(has_delta_finished, ex
     assert end.lagging_ticks.keys() == expected_lagging_ids
 
 
-@pytest.mark.parametrize(
-    "is_large",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not hedged"))],
-)
+@pytest.mark.parametrize("is_large", [False, True])
 def test_a_slow_merger_is_replaced(monkeypatch, is_large):
     """The first merger takes 1,000 iterations of the event loop, and a hedge starts within a few."""
     monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 0.0)
@@ -52,5 +52,39 @@ def test_a_slow_merger_is_replaced(monkeypatch, is_large):
     context = SimpleNamespace(node_config=SimpleNamespace(node_id="fast"))
     scheduler = delta_jobs.DeltaScheduler(context, SuspectNodes(), mock.Mock(), 0)
     scheduler._build_delta = build_delta
-    job = delta_jobs.DeltaJob(SimpleNamespace(schema=SimpleNamespace(table_id="table"), is_large=is_large))
+    job = delta_jobs.DeltaJob(SimpleNamespace(schema=SCHEMA, is_large=is_large, row_count=10**6))
     assert asyncio.run(scheduler._run_job(job, ["slow"], math.inf)) == "fast"
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_later_deltas_go_to_the_merger_that_finished_first(monkeypatch, is_large):
+    monkeypatch.setattr(delta_jobs, "_HEDGE_AFTER_S", 0.0)
+    called_ids = []
+
+    async def build_delta(request, node_id):
+        called_ids.append(node_id)
+        if node_id == called_ids[0]:
+            await asyncio.Future()
+        return node_id
+
+    context = SimpleNamespace(node_config=SimpleNamespace(node_id="controller"))
+    scheduler = delta_jobs.DeltaScheduler(context, SuspectNodes(), mock.Mock(), 0)
+    scheduler._build_delta = build_delta
+
+    async def run_job():
+        job = delta_jobs.DeltaJob(SimpleNamespace(schema=SCHEMA, is_large=is_large, row_count=10**6))
+        async with asyncio.timeout(60):
+            return await scheduler._run_job(job, ["a", "b", "c"], math.inf)
+
+    assert [asyncio.run(run_job()) for _ in range(4)] == [called_ids[1]] * 4
+    assert called_ids.count(called_ids[0]) == 1
+
+
+def test_hedge_delay_follows_earlier_deltas_and_grows_after_a_useless_hedge():
+    history = MergerHistory()
+    assert [history.compute_hedge_delay_s(row_count, 4.0) for row_count in (10**6, 40 * 10**6)] == [4.0, 40.0]
+    for duration_s in (2.0, 2.0, 9.0, 2.0):
+        history.record_delta(4_000_000, duration_s, False)
+    assert [history.compute_hedge_delay_s(row_count, 4.0) for row_count in (10**6, 8 * 10**6)] == [5.0, 10.0]
+    history.record_delta(4_000_000, 8.0, True)
+    assert history.compute_hedge_delay_s(4_000_000, 4.0) == 20.0

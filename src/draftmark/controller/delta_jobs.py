@@ -5,6 +5,7 @@ import logging
 import math
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
@@ -13,6 +14,7 @@ from typing import Any
 import msgspec
 
 from draftmark.concurrency.tasks import cancel_tasks
+from draftmark.controller.merger_history import MergerHistory
 from draftmark.controller.model_messages import BuildModelRequest
 from draftmark.controller.remote_tasks import build_remote_model, create_model_record
 from draftmark.controller.view import ModelKind, ModelRecord, TableView
@@ -27,7 +29,7 @@ logger = logging.getLogger(__name__)
 LARGE_DELTA_TIMEOUT_S = 5.0
 _MAX_MERGER_COUNT = 8  # Each keeps a connection to every primary.
 _MAX_PARALLEL_JOB_COUNT = 24  # Of small deltas, and again of large ones.
-_HEDGE_AFTER_S = 2.0
+_HEDGE_AFTER_S = 2.0  # At least twice that for a large delta, whose second attempt repeats much work on the shards.
 _RETRY_DELAY_S = 0.2
 
 
@@ -56,6 +58,7 @@ class DeltaScheduler:
         self._tasks: set[asyncio.Task[ModelRecord | None]] = set()
         self._late_jobs: dict[str, list[DeltaJob]] = {}  # By table id.
         self._previous_wait_s = 0.0
+        self._histories: defaultdict[str, MergerHistory] = defaultdict(MergerHistory)  # By table id.
         self._slots = {is_large: asyncio.Semaphore(_MAX_PARALLEL_JOB_COUNT) for is_large in (False, True)}
 
     async def close(self) -> None:
@@ -64,6 +67,8 @@ class DeltaScheduler:
     async def run_jobs(self, requests: Collection[BuildModelRequest], deadline_s: float) -> dict[str, DeltaJob]:
         """Start a job for each table. Return when each has ended or is late."""
         node_ids, jobs = self._list_mergers() if requests else [], {}
+        for table_id in [key for key, history in self._histories.items() if history.is_expired]:
+            del self._histories[table_id]
         for request in requests:
             job = jobs[request.schema.table_id] = DeltaJob(request)
             job.task = asyncio.create_task(self._run_job(job, node_ids, deadline_s))
@@ -120,15 +125,16 @@ class DeltaScheduler:
         return order_holders(nodes, "")[:_MAX_MERGER_COUNT] or [own_id]
 
     async def _run_job(self, job: DeltaJob, node_ids: list[str], deadline_s: float) -> ModelRecord | None:
-        request = job.request
+        request, history = job.request, self._histories[job.request.schema.table_id]
         first_index = (zlib.crc32(request.schema.table_id.encode()) + self._version_index) % len(node_ids)
+        if history.preferred_node_id in node_ids:
+            first_index = node_ids.index(history.preferred_node_id)
         node_ids = [*node_ids[first_index:], *node_ids[:first_index], self._context.node_config.node_id]
         async with self._slots[request.is_large]:
             while True:
                 ranked_ids = sorted(dict.fromkeys(node_ids), key=self._suspects.__contains__)
-                attempts = [partial(self._build_delta, request, node_id) for node_id in ranked_ids]
                 try:
-                    return await run_hedged(attempts[: 1 if request.is_large else 2], _HEDGE_AFTER_S)
+                    return await self._race_mergers(request, ranked_ids[:2], history)
                 except DraftmarkError as error:
                     # A merger waits for a shard beyond `deadline_s`, so work that timed out is left to the trainer.
                     if not error.retryable or time.monotonic() >= deadline_s:
@@ -138,6 +144,26 @@ class DeltaScheduler:
                     return None
                 job.attempted_at_s = time.monotonic()
                 await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _race_mergers(
+        self, request: BuildModelRequest, node_ids: list[str], history: MergerHistory
+    ) -> ModelRecord:
+        """Each merger builds a whole file from reports of its own, so the loser's work is only discarded."""
+        hedge_after_s, started_at_s = _HEDGE_AFTER_S, dict[str, float]()
+        if request.is_large:
+            hedge_after_s = history.compute_hedge_delay_s(request.row_count, 2 * _HEDGE_AFTER_S)
+
+        async def build_delta(node_id: str) -> tuple[str, ModelRecord]:
+            started_at_s[node_id] = time.monotonic()
+            return node_id, await self._build_delta(request, node_id)
+
+        node_id, model = await run_hedged([partial(build_delta, each) for each in node_ids], hedge_after_s)
+        if node_id != node_ids[0]:
+            logger.info("%s replaces %s as the merger of table %s", node_id, node_ids[0], request.schema.name)
+            history.preferred_node_id = node_id
+        has_useless_hedge = node_id == node_ids[0] and len(started_at_s) > 1
+        history.record_delta(request.row_count, time.monotonic() - started_at_s[node_id], has_useless_hedge)
+        return model
 
     async def _build_delta(self, request: BuildModelRequest, node_id: str) -> ModelRecord:
         build = asyncio.create_task(build_remote_model(self._context, node_id, request))
