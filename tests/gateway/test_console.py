@@ -79,6 +79,7 @@ def test_time_series_has_a_band_and_is_checked_exactly(page, shipments_table):
 
 
 def check_exactly(page, expected_verdict):
+    expect(page.locator("#summary, #error").filter(visible=True)).to_contain_text("watermark")  # Shows a refusal.
     page.click("#check")
     expect(page.locator("#verdict")).to_contain_text(expected_verdict)
 
@@ -379,7 +380,7 @@ def test_password_leaves_the_screen_with_the_editors_text(page, keyword):
     page.route("**/v1/query", lambda route: route.fulfill(json={"columns": [], "rows": [], "command": "CREATE ROLE"}))
     run_query(page, f"CREATE USER ann {keyword} 'correct horse'")
     expect(page.locator("#summary")).to_contain_text("succeeded")
-    page.fill("#sql", "")
+    expect(page.locator("#sql")).to_have_value("")
     expect(page.locator("#outdated")).to_be_visible()
     assert "correct horse" not in page.content() + page.evaluate("JSON.stringify([localStorage, sessionStorage])")
 
@@ -462,3 +463,77 @@ def test_insert_whose_response_is_lost_is_stored_once(page, session):
         run_query(page, f"INSERT INTO {table} VALUES (1)")
     assert (response.value.request.post_data_json["attempt"][1], response.value.status) == (1, 200)
     assert session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0] == 1
+
+
+def count_rows(session, table):
+    return session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0]
+
+
+def test_double_click_and_held_key_run_a_write_once(page, session):
+    table = session.create_table("n BIGINT")
+    page.evaluate("() => { window.nowMs = 0; performance.now = () => window.nowMs; }")
+    attempts = []
+    page.on("request", lambda request: request.method == "POST" and attempts.append(request))
+    run_query(page, f"INSERT INTO {table} VALUES (1)")
+    expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
+    page.evaluate("window.nowMs = 250")
+    page.click("#run")
+    page.evaluate("window.nowMs = 5000")
+    page.dispatch_event("#sql", "keydown", {"key": "Enter", "ctrlKey": True, "repeat": True})
+    expect(page.locator("#run")).to_be_enabled()
+    assert (count_rows(session, table), len(attempts)) == (1, 1)
+    with page.expect_response("**/v1/query"):
+        page.click("#run")
+    assert count_rows(session, table) == 2
+
+
+def test_insert_that_is_run_again_after_a_reload_is_stored_once(page, session):
+    table, responses = session.create_table("n BIGINT"), []
+    page.route("**/v1/query", lambda route: responses.append(route.fetch()), times=1)
+    run_query(page, f"-- A comment\nINSERT INTO {table} VALUES (1)")
+    while not responses:
+        page.wait_for_timeout(10)
+    page.reload()
+    page.click("#run")
+    expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
+    assert count_rows(session, table) == 1
+
+
+def test_rejected_session_leaves_nothing_for_the_next_user(page, shipments_table):
+    run_query(page, f"SELECT lane, COUNT(*) FROM {shipments_table} GROUP BY 1")
+    expect(page.locator("#result")).to_contain_text("lane-1")
+    page.route("**/v1/status", lambda route: route.fulfill(status=401, json={"error": {"message": "not valid"}}))
+    page.click("#health-link")
+    expect(page.locator("#error")).to_contain_text("not valid")
+    stored = page.content() + page.evaluate("JSON.stringify([localStorage, sessionStorage])")
+    assert "lane-1" not in stored and shipments_table not in stored
+
+
+def test_refused_query_is_retried_without_the_list_of_tables(page):
+    refusal = {"status": 503, "json": {"error": {"message": "the gateway cannot reach the coordinator"}}}
+    page.click("#sign-in button")
+    expect(page.locator("#sign-out")).to_be_visible()
+    page.route("**/v1/tables", lambda route: route.fulfill(**refusal))
+    page.route("**/v1/query", lambda route: route.fulfill(**refusal), times=1)
+    run_query(page, "SELECT 41 + 1")
+    expect(page.locator("#result td")).to_have_text(["42"])
+    page.select_option("#mode", "exact")
+    expect(page.locator("#outdated")).to_contain_text("earlier settings")
+
+
+def test_copy_is_downloaded_and_a_proxy_error_is_named(page):
+    with page.expect_download() as download:
+        run_query(page, "COPY (SELECT 7 AS n) TO STDOUT (FORMAT csv, HEADER)")
+    assert download.value.path().read_text() == "n\n7\n"
+    page.route("**/v1/query", lambda route: route.fulfill(status=502, body="<html>Bad Gateway</html>"))
+    run_query(page, "SELECT 1")
+    expect(page.locator("#error")).to_contain_text("HTTP status 502")
+
+
+def test_long_result_is_parsed_in_slices_that_may_end_inside_a_text(page):
+    run_query(page, "SELECT n, '],[' || n || '],[' AS label FROM generate_series(1, 90000) AS s(n) ORDER BY 1")
+    expect(page.locator("#page-range")).to_have_text("Rows 1 to 500 of 90,000")
+    with page.expect_download() as download:
+        page.click("#export")
+    _, *rows = csv.reader(download.value.path().read_text().splitlines())
+    assert [row[:2] for row in rows] == [[str(n), f"],[{n}],["] for n in range(1, 90_001)]

@@ -32,3 +32,9 @@ export function formatValue(value, text, roundingMode = "halfExpand") {
   const digits = Math.abs(value) < 100 ? { maximumSignificantDigits: 5 } : { maximumFractionDigits: 2 };
   return new Intl.NumberFormat("en-US", { ...digits, roundingMode }).format(text ?? value);
 }
+
+export function downloadFile(blob, name) {
+  const url = URL.createObjectURL(blob);
+  createElement("a", { href: url, download: name }).click();
+  URL.revokeObjectURL(url);
+}

@@ -31,6 +31,36 @@ function readText(response) {
   });
 }
 
+const PARSED_SLICE_LENGTH = 500_000, ROWS_START = '],"rows":[';
+
+// Parses a long list of rows in slices, between which the page responds.
+async function parseBody(text, signal) {
+  const rowsIndex = text.length > PARSED_SLICE_LENGTH ? text.indexOf(ROWS_START) : -1;
+  if (rowsIndex < 0) return JSON.parse(text, preserveDigits);
+  const slices = [], head = text.slice(0, rowsIndex + ROWS_START.length);
+  let start = head.length, length = PARSED_SLICE_LENGTH, end;
+  while ((end = text.indexOf("],[", start + length) + 1)) {
+    try {
+      slices.push(JSON.parse(`[${text.slice(start, end)}]`, preserveDigits));
+      [start, length] = [end + 1, PARSED_SLICE_LENGTH];
+    } catch {
+      length *= 2; // The slice ends inside a text.
+    }
+    await new Promise((resolve) => setTimeout(resolve));
+    signal?.throwIfAborted();
+  }
+  const result = JSON.parse(head + text.slice(start), preserveDigits);
+  return { ...result, rows: [...slices, result.rows].flat() };
+}
+
+async function createResponseError(response) {
+  const { error } = await response.json().catch(() => ({}));
+  const message = error?.message ?? `The gateway or a proxy answered with HTTP status ${response.status}.`;
+  const advice = message.includes("timeout_ms") ? " (in the console, that is Timeout)" : "";
+  return Object.assign(new Error(message + advice), { status: response.status });
+}
+
+// The response to COPY is no JSON, and becomes `{ file }`.
 export async function callGateway(path, body, signal) {
   if (!getToken()) throw new Error("Sign in with the token from cluster.json, or with name:password.");
   const token = new TextEncoder().encode(getToken());
@@ -42,27 +72,45 @@ export async function callGateway(path, body, signal) {
   }).catch((error) => {
     throw error instanceof TypeError ? new Error("The gateway cannot be reached. A statement other than a query may still take effect.", { cause: error }) : error;
   });
-  if (response.status === 401) sessionStorage.removeItem("token");
-  const result = JSON.parse(await readText(response), preserveDigits);
-  if (response.ok) return result;
-  const advice = result.error.message.includes("timeout_ms") ? " (in the console, that is Timeout)" : "";
-  throw new Error(result.error.message + advice);
+  const error = response.ok ? null : await createResponseError(response);
+  if (response.status === 401 && sessionStorage.getItem("token") !== null) {
+    sessionStorage.clear();
+    sessionStorage.setItem(SESSION_KEY, getSessionId());
+    dispatchEvent(new Event("session-rejected"));
+  }
+  if (error) throw error;
+  return response.headers.has("Draftmark-Watermark") ? { file: await response.blob() } : parseBody(await readText(response), signal);
 }
 
-// The id and attempt number of each statement without a response. Running such an INSERT again stores its rows once.
-const unansweredAttempts = new Map();
-const INSERT_RETRY_COUNT = 3;
-const RETRY_DELAY_MS = 1000;
+const RETRY_COUNT = 3, RETRY_DELAY_MS = 1000;
+const REFUSAL_STATUSES = [429, 503];
 
-export async function runStatement(request, signal, retryCount = /^\s*insert\b/i.test(request.sql) ? INSERT_RETRY_COUNT : 0) {
-  const [requestId, index] = unansweredAttempts.get(request.sql) ?? [crypto.getRandomValues(new Uint32Array(4)).join("-"), 0];
-  unansweredAttempts.delete(request.sql);
+const getKeyword = (sql) => /^(?:[\s(]|--.*\n|\/\*[^]*?\*\/)*(\w*)/.exec(sql)[1].toLowerCase();
+export const isQuery = (sql) => ["select", "with", "values", "explain", "show", "copy"].includes(getKeyword(sql));
+
+// A statement can be longer than the storage allows.
+function getAttemptKey(sql) {
+  let [first, second] = [0, 0];
+  for (let index = 0; index < sql.length; index++) {
+    first = Math.imul(first ^ sql.charCodeAt(index), 0x01000193);
+    second = Math.imul(second ^ (second >>> 15), 0x2c1b3c6d) + sql.charCodeAt(index);
+  }
+  return `attempt ${sql.length} ${first} ${second}`;
+}
+
+// The tab keeps the id and attempt number of an INSERT until its outcome is known, also across a reload. So running it again stores its rows once.
+export async function runStatement(request, signal, retryCount = RETRY_COUNT) {
+  const isInsert = getKeyword(request.sql) === "insert", key = getAttemptKey(isInsert ? request.sql : "");
+  const [requestId, index] = JSON.parse(sessionStorage.getItem(key)) ?? [crypto.getRandomValues(new Uint32Array(4)).join("-"), 0];
+  if (isInsert) sessionStorage.setItem(key, JSON.stringify([requestId, index + 1]));
   try {
-    return await callGateway("/v1/query", { ...request, attempt: [requestId, index] }, signal);
+    const answer = await callGateway("/v1/query", { ...request, attempt: [requestId, index] }, signal);
+    sessionStorage.removeItem(key);
+    return answer;
   } catch (error) {
-    const isConnectionLost = (error.cause ?? error) instanceof TypeError;
-    if (isConnectionLost || signal?.aborted) unansweredAttempts.set(request.sql, [requestId, index + 1]);
-    if (!isConnectionLost || !retryCount) throw error;
+    if (error.status < 500 && !REFUSAL_STATUSES.includes(error.status)) sessionStorage.removeItem(key);
+    const mayRetry = isInsert ? (error.cause ?? error) instanceof TypeError : isQuery(request.sql) && REFUSAL_STATUSES.includes(error.status);
+    if (!mayRetry || !retryCount) throw error;
   }
   await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
   return runStatement(request, signal, retryCount - 1);

@@ -1,19 +1,20 @@
 import { MAX_ERROR, describeCheck, describeWideAnswer } from "./cells.js";
 import { renderChart } from "./chart.js";
 import { addToHistory, clearEditor, fillEditor, mayHavePassword, openLink, readEditor } from "./editor.js";
-import { createElement, formatValue, getElement, showText } from "./elements.js";
-import { callGateway, endSessions, getToken, hasSignedOut, runStatement } from "./gateway.js";
+import { createElement, downloadFile, formatValue, getElement, showText } from "./elements.js";
+import { callGateway, endSessions, getToken, hasSignedOut, isQuery, runStatement } from "./gateway.js";
 import { refreshHealth } from "./health.js";
 import { exportRows, renderRows } from "./result_table.js";
 
 const MAX_GROUP_ID_LENGTH_PER_REQUEST = 300_000; // At six bytes a character, this fits the limit on a query body.
-const HEALTH_REFRESH_INTERVAL_MS = 3000, WAITING_DELAY_MS = 700;
+const HEALTH_REFRESH_INTERVAL_MS = 3000, WAITING_DELAY_MS = 700, REPEAT_INTERVAL_MS = 1000;
 // The console shows every answer with its bounds and status, whatever the user's settings are.
 const ANSWER_OPTIONS = { max_error: MAX_ERROR, max_absolute_error: 0, allow_partial: true, allow_wide: true };
 
 // The last request, its answer, the order and page of its rows, and the result of its exact check.
 let current = null;
 let runningRequest = null;
+let lastWrite = null; // The SQL of the last statement if it was no query, and the time of its end or of its last ignored repetition.
 const errors = { query: "", health: "", "sign-in": "" }; // The last one of each page, and of signing in.
 
 const isSignedIn = () => sessionStorage.getItem("token") !== null;
@@ -26,7 +27,7 @@ async function reportErrors(source, action) {
     await action();
     errors[source] = errors["sign-in"] = "";
   } catch (error) {
-    errors[source] = error.name === "AbortError" ? "The request was cancelled. A statement other than a query may still take effect." : error.message;
+    errors[source] = error.name === "AbortError" ? `The request was cancelled.${lastWrite ? " The statement may still take effect." : ""}` : error.message;
     renderButtons();
   }
   renderError();
@@ -49,9 +50,10 @@ async function runWithButtonsDisabled(action) {
 function renderButtons() {
   getElement("run").disabled = runningRequest !== null;
   getElement("cancel").disabled = runningRequest === null;
-  const isOutdated = current !== null && current.request.sql !== readEditor().sql;
+  const editor = readEditor(), isOutdated = current !== null && current.request.sql !== editor.sql;
+  const hasOtherSettings = current?.answer.columns.length && (current.request.mode !== editor.mode || current.request.confidence !== Number(editor.confidence));
   const earlierSql = isOutdated && !mayHavePassword(current.request.sql) ? `: ${current.request.sql.slice(0, 1000)}` : ".";
-  showText("outdated", isOutdated ? `The result below is that of an earlier query${earlierSql}` : "");
+  showText("outdated", isOutdated ? `The result below is that of an earlier query${earlierSql}` : hasOtherSettings ? "The result below is that of earlier settings." : "");
   getElement("export").disabled = isOutdated;
   for (const id of ["refine", "run-exactly"]) getElement(id).disabled = runningRequest !== null || isOutdated;
   getElement("check").disabled = runningRequest !== null || isOutdated || !current?.answer.group_ids || current.request.mode === "exact";
@@ -67,9 +69,14 @@ async function runQuery(signal) {
   addToHistory(query);
   current = null;
   renderAnswer();
-  await signIn(signal);
+  if (isSignedIn()) renderTables().catch(() => {}); // An estimate needs no coordinator, but this list does.
+  else await signIn(signal);
   const startTime = performance.now();
+  lastWrite = isQuery(query.sql) ? null : { sql: query.sql };
   const answer = await runStatement({ ...request, include_group_ids: true }, signal);
+  if (answer.file) return downloadFile(answer.file, answer.file.type.startsWith("text/csv") ? "result.csv" : "result.txt");
+  if (lastWrite) lastWrite.time = performance.now();
+  if (lastWrite && mayHavePassword(query.sql) && /^(CREATE|ALTER) ROLE/.test(answer.command) && readEditor().sql === query.sql) fillEditor({ sql: "" });
   const bounds = new Set(answer.bound_indices);
   const valueIndices = [...answer.columns.keys()].filter((index) => !bounds.has(index) && index !== answer.may_be_empty_index);
   const measureIndices = valueIndices.filter((index) => bounds.has(index + 1));
@@ -78,6 +85,13 @@ async function runQuery(signal) {
   getElement("measure").replaceChildren(...measureIndices.map((index) => new Option(answer.columns[index], index, false, answer.columns[index] === measureName)));
   renderAnswer();
   if (!answer.columns.length) await renderTables();
+}
+
+// A double click or a held key must not repeat a write.
+function handleRun(event) {
+  const isRepeatedWrite = lastWrite?.sql === readEditor().sql && performance.now() - lastWrite.time < REPEAT_INTERVAL_MS;
+  if (isRepeatedWrite) lastWrite.time = performance.now();
+  else if (!event.repeat) runWithButtonsDisabled(runQuery);
 }
 
 function runAgain(fields) {
@@ -125,6 +139,7 @@ function describeIncompleteAnswer({ status, watermark, lagging_shards }) {
 
 // Cells without width do not make an answer exact: estimates may have chosen its rows.
 function describePrecision({ request, answer }) {
+  if (answer.command !== "SELECT") return [];
   if (request.mode === "exact") return ["exact"];
   const confidence = `${formatValue(100 * answer.confidence)}% confidence`;
   return answer.max_error_met && answer.rows.length ? [confidence, `values and the choice of rows are within ${100 * MAX_ERROR}%`] : [confidence];
@@ -184,6 +199,16 @@ function reloadIfSignedOut() {
   location.reload();
 }
 
+// Whoever signs in next may be another user.
+function clearPage() {
+  current = lastWrite = null;
+  runningRequest?.abort();
+  clearEditor();
+  renderAnswer();
+  for (const id of ["tables", "health-page", "measure"]) getElement(id).replaceChildren();
+  renderButtons();
+}
+
 async function pollHealth() {
   if (getPageName() === "health" && isSignedIn()) await reportErrors("health", refreshHealth);
   setTimeout(pollHealth, HEALTH_REFRESH_INTERVAL_MS);
@@ -214,15 +239,16 @@ getElement("cancel").addEventListener("click", () => runningRequest.abort());
 getElement("previous-page").addEventListener("click", () => turnPage(-1));
 getElement("next-page").addEventListener("click", () => turnPage(1));
 getElement("export").addEventListener("click", () => exportRows(current));
-getElement("run").addEventListener("click", () => runWithButtonsDisabled(runQuery));
+getElement("run").addEventListener("click", handleRun);
 getElement("check").addEventListener("click", () => runWithButtonsDisabled(checkExactly));
 getElement("refine").addEventListener("click", () => runAgain({ mode: "auto", timeout_ms: "10000" }));
 getElement("run-exactly").addEventListener("click", () => runAgain({ mode: "exact", timeout_ms: "" }));
 getElement("measure").addEventListener("change", renderAnswer);
 getElement("sql").addEventListener("keydown", (event) => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runWithButtonsDisabled(runQuery);
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) handleRun(event);
 });
-getElement("sql").addEventListener("input", renderButtons);
+for (const id of ["sql", "mode", "confidence"]) getElement(id).addEventListener("input", renderButtons);
+addEventListener("session-rejected", clearPage);
 for (const name of ["storage", "pageshow"]) addEventListener(name, reloadIfSignedOut);
 addEventListener("hashchange", renderPage);
 setTimeout(pollHealth, HEALTH_REFRESH_INTERVAL_MS);

@@ -1,7 +1,7 @@
 // The rows of an answer: sorting, paging and export.
 
 import { compareCells, createGroupNotes, createMeasureCell, formatKey, formatPlainText, isNumber } from "./cells.js";
-import { createElement, createTable, formatValue, getElement } from "./elements.js";
+import { createElement, createTable, downloadFile, formatValue, getElement } from "./elements.js";
 
 const PAGE_ROW_COUNT = 500;
 const ANSWER_FIELDS = ["confidence", "watermark", "status", "max_error_met"];
@@ -61,7 +61,5 @@ export function exportRows({ answer, rowOrder, measureIndices, check }) {
     formatRow([...answer.columns, ...names]),
     ...rowOrder.map((rowIndex) => [...formatRow(answer.rows[rowIndex]), ...(check ? formatExactRow(check.exactRows[rowIndex]) : []), ...suffix]),
   ].map((fields) => fields.join(","));
-  const url = URL.createObjectURL(new Blob([`${lines.join("\r\n")}\r\n`], { type: "text/csv" }));
-  createElement("a", { href: url, download: "result.csv" }).click();
-  URL.revokeObjectURL(url);
+  downloadFile(new Blob([`${lines.join("\r\n")}\r\n`], { type: "text/csv" }), "result.csv");
 }
