@@ -46,6 +46,15 @@ def measure_row_texts(arrays: Sequence[pa.Array], row_count: int) -> np.ndarray:
     return row_bytes
 
 
+def measure_taken_texts(texts: pa.Array, indices: pa.Array) -> int:
+    """Return the bytes of `texts.take(indices)`, in a time that does not depend on the length of `texts`."""
+    if not pa.types.is_string(texts.type) or not len(texts):
+        return 0
+    offsets = np.frombuffer(texts.buffers()[1], np.int32, len(texts) + 1, 4 * texts.offset)
+    positions = (indices.drop_null() if indices.null_count else indices).to_numpy()
+    return int((offsets[1:].take(positions) - offsets.take(positions)).sum())
+
+
 def split_by_bytes(row_bytes: np.ndarray, max_bytes: int) -> list[tuple[int, int]]:
     """Return (start, stop) ranges of rows, each of at most `max_bytes` without its first row."""
     starts = np.flatnonzero(np.diff(np.cumsum(row_bytes) // max_bytes, prepend=-1))

@@ -14,6 +14,7 @@ from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
 from draftmark.sql.evaluation.buckets import compute_bucket_edges, compute_bucket_labels
 from draftmark.sql.evaluation.row_expressions import evaluate_rows
 from draftmark.sql.evaluation.time_buckets import get_grid
+from draftmark.sql.planning.computed_keys import evaluate_key
 
 _MIN_ROWS_PER_CELL = 32
 _MIN_ROWS_PER_RUN = 8
@@ -87,6 +88,8 @@ def compute_key(key: GroupKey, column: ColumnValues) -> pa.Array:
         return values.dictionary_encode() if pa.types.is_string(values.type) else values
     if isinstance(key, ComputedKey) and key.expression.name == "lookup":
         return evaluate_rows(key.expression, pa.table({key.column: values}))
+    if isinstance(key, ComputedKey):
+        return evaluate_key(key, values)
     if values is not column and isinstance(key, TimeBucketKey | TimeFieldKey):
         return compute_key(key, values)  # The selected rows may span fewer buckets than their row groups.
     numbers = convert_to_numpy(values)

@@ -1,5 +1,6 @@
 """Generated columns. No row stores their values: each read computes them from the row's other columns."""
 
+from collections.abc import Collection, Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from draftmark.sql.binding.binder import Binder
 from draftmark.sql.binding.functions import Clock, build_function
 from draftmark.sql.binding.operators import build_arithmetic, build_cast
 from draftmark.sql.binding.table_scope import build_table_scope, decode_column
+from draftmark.sql.evaluation.chunks import get_chunk, map_chunks
 from draftmark.sql.evaluation.numbers import build_range_error
 from draftmark.sql.evaluation.row_expressions import encode_expression, evaluate_rows
 from draftmark.sql.expressions import (
@@ -35,6 +37,8 @@ from draftmark.sql.planning.fixed_point import encode_sortable, remove_decimals
 
 MAX_EXPRESSION_LENGTH = 2000  # The definition travels with every batch and scan of the table.
 
+_MAX_SLICE_ROW_COUNT = 1 << 17
+_VALUE_BYTES = 8
 _CLAUSE = "a generation expression"
 _QUERY_PREFIX = "SELECT ("
 _TIME_ZONES = ("UTC", "Pacific/Chatham")  # An immutable expression is the same in both.
@@ -138,6 +142,21 @@ def bind_generated_columns(schema: TableSchema) -> dict[str, GeneratedColumn]:
     return _bind_columns(schema.columns) if schema.generated_columns else {}
 
 
+def append_generated_values(
+    columns: Collection[GeneratedColumn], rows: pa.Table, raises_errors: bool
+) -> Iterator[pa.Table]:
+    """Yield consecutive slices of `rows` with the values of `columns`, which take a bounded memory in each slice."""
+
+    def compute_slice(start: int, stop: int) -> pa.Table:
+        part = rows.slice(start, stop - start)
+        for generated in columns:
+            get_chunk().add_bytes(_VALUE_BYTES * part.num_rows)
+            part = part.append_column(generated.column.name, generated.compute_values(part, raises_errors))
+        return part
+
+    return map_chunks(compute_slice, rows.num_rows, _MAX_SLICE_ROW_COUNT)
+
+
 def check_inserted_rows(schema: TableSchema, rows: pa.Table) -> None:
     """Refuse `rows` if they have a value of a generated column, or if one is undefined for them.
 
@@ -150,7 +169,8 @@ def check_inserted_rows(schema: TableSchema, rows: pa.Table) -> None:
         if rows[name].null_count < rows.num_rows:
             raise DraftmarkError(ErrorCode.INVALID_ROW, f"cannot insert a value into {subject}; omit the column")
         try:
-            generated.compute_values(rows, raises_errors=True)
+            for _ in append_generated_values([generated], rows.drop_columns(name), raises_errors=True):
+                pass
         except DraftmarkError as error:
             raise DraftmarkError(ErrorCode.INVALID_ROW, f"{subject}: {error.message}") from None
 

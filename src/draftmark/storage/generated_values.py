@@ -8,9 +8,7 @@ from draftmark.catalog.schema import TableSchema
 from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
-from draftmark.sql.generated_columns import bind_generated_columns
-
-_MAX_CHUNK_ROW_COUNT = 1 << 17  # The evaluation of a text or a NUMERIC quotient makes a Python object for each row.
+from draftmark.sql.generated_columns import append_generated_values, bind_generated_columns
 
 # Returns the given columns of the rows that match a predicate. Neither has a generated column.
 StoredRowReader = Callable[[Sequence[str], Predicate], Iterable[pa.Table]]
@@ -37,10 +35,7 @@ def read_generated_rows(
 
     def generate_chunks() -> Iterator[pa.Table]:
         for chunk in chunks:
-            for start in range(0, len(chunk), _MAX_CHUNK_ROW_COUNT):
-                rows = chunk.slice(start, min(_MAX_CHUNK_ROW_COUNT, len(chunk) - start))
-                for name, column in generated.items():
-                    rows = rows.append_column(name, column.compute_values(rows, raises_errors=False))
+            for rows in append_generated_values(generated.values(), chunk, raises_errors=False):
                 if len(rows := filter_table(rows.select(column_names), match_rows(remainder, rows))):
                     yield rows
 

@@ -1,15 +1,17 @@
 """Intermediate results."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.arrays.table_sizes import measure_taken_texts
 from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.sql.aggregation import Interval
-from draftmark.sql.arrays import convert_to_numpy, find_rows
+from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array, unify_array_types
 from draftmark.sql.expressions import SqlType
 
@@ -54,6 +56,14 @@ class Frame:
         arrays = [None if array is None else array[indices] for array in (*self.masks, self.group_ids)]
         return Frame(columns, len(indices), *arrays)
 
+    def slice_rows(self, start: int, stop: int, column_indices: Iterable[int]) -> "Frame":
+        """Select a range of rows without copying. Only the columns with `column_indices` are valid in the result."""
+        columns = self.columns.copy()
+        for index in column_indices:
+            columns[index] = _slice_interval(columns[index], slice(start, stop))
+        arrays = [None if array is None else array[start:stop] for array in (*self.masks, self.group_ids)]
+        return Frame(columns, stop - start, *arrays)
+
 
 @dataclass(frozen=True, eq=False)
 class LookupTable:
@@ -62,16 +72,12 @@ class LookupTable:
     frame: Frame
     key_count: int
     has_null_key: bool = False  # Whether the subquery had rows with a NULL key, which `frame` omits.
+    # The row of each key, once `table_lookups` has indexed it, by the SQL types of the keys.
+    row_indices: dict[tuple[SqlType, ...], dict[Any, int] | None] = field(default_factory=dict)
 
     @property
     def keys(self) -> list[pa.Array]:
         return [column.estimate for column in self.frame.columns[: self.key_count]]
-
-    def look_up_values(self, keys: Sequence[pa.Array], output_index: int) -> Interval:
-        """Return NULL for `keys` that the table lacks."""
-        combined = [pa.concat_arrays(unify_array_types(list(pair))) for pair in zip(self.keys, keys, strict=True)]
-        indices = find_rows(combined, self.frame.row_count, len(keys[0]))
-        return take_interval(self.frame.columns[output_index], pa.array(indices, mask=indices < 0))
 
 
 def build_exact_interval(values: pa.Array) -> Interval:
@@ -82,12 +88,18 @@ def is_exact_interval(interval: Interval) -> bool:
     return interval.low is interval.estimate and interval.high is interval.estimate and interval.may_be_null is None
 
 
+def _slice_interval(interval: Interval, rows: slice) -> Interval:
+    if is_exact_interval(interval):
+        return build_exact_interval(interval.estimate[rows])
+    may_be_null = None if interval.may_be_null is None else interval.may_be_null[rows]
+    return Interval(interval.estimate[rows], interval.low[rows], interval.high[rows], may_be_null)
+
+
 def take_interval(interval: Interval, indices: pa.Array, are_distinct: bool = False) -> Interval:
     parts = [interval.estimate] if is_exact_interval(interval) else [interval.estimate, interval.low, interval.high]
     may_copy_texts = not are_distinct and pa.types.is_string(parts[0].type)
     for part in parts if may_copy_texts else ():  # Repeated indices make copies of a text.
-        size_bytes = pc.sum(pc.binary_length(part).take(indices)).as_py() or 0
-        charge_bytes(max(size_bytes - part.nbytes, 0), "the texts")
+        charge_bytes(max(measure_taken_texts(part, indices) - part.nbytes, 0), "the texts")
     parts = [pc.call_function("array_take", [part, indices]) for part in parts]
     may_be_null = interval.may_be_null
     if may_be_null is not None:

@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.sql.evaluation.letter_case import convert_case, match_pattern
 from draftmark.sql.evaluation.numbers import (
     DECIMAL_CONTEXT,
@@ -23,7 +22,7 @@ from draftmark.sql.evaluation.numbers import (
     round_decimal,
 )
 from draftmark.sql.evaluation.templates import format_number, format_times
-from draftmark.sql.evaluation.text_kernels import MAX_CONCATENATION_LENGTH, TEXT_KERNELS
+from draftmark.sql.evaluation.text_kernels import MAX_CONCATENATION_LENGTH, TEXT_KERNELS, list_lengths
 from draftmark.sql.evaluation.time_buckets import TIME_FIELDS, add_months, compute_time_labels
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
@@ -32,12 +31,9 @@ from draftmark.sql.expressions import (
     Call,
     SqlType,
     build_invalid_error,
-    build_unsupported_error,
 )
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.time_zones import DAY_US, convert_time_zone
-
-_TEXT_OVERHEAD_BYTES = 56
 
 COMPARISONS = {
     "=": operator.eq, "<>": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge
@@ -107,26 +103,9 @@ def _drop_digits(call: Call, values: np.ndarray) -> np.ndarray:
     return values // divisor + (values % divisor + (values > 0) > divisor // 2)
 
 
-def _require_distinct(call: Call, values: np.ndarray, labels: np.ndarray) -> np.ndarray:
-    if len(np.unique(values)) < len(np.unique(labels)):
-        hint = "it rounds several buckets or values to one result; group by those instead"
-        raise build_unsupported_error("on these rows, this GROUP BY expression", hint)
-    return values
-
-
-def charge_texts(values: np.ndarray) -> None:
-    charge_bytes(sum(map(len, values)) + _TEXT_OVERHEAD_BYTES * len(values), "the texts")
-
-
-def measure_concatenations(left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    return np.fromiter(map(len, left), np.int64, len(left)) + np.fromiter(map(len, right), np.int64, len(right))
-
-
 def _concatenate_texts(call: Call, left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    length = int(measure_concatenations(left, right).max(initial=0))
+    length = int((list_lengths(left) + list_lengths(right)).max(initial=0))
     check_limit("the length of a concatenated text", length, MAX_CONCATENATION_LENGTH)
-    charge_texts(left)
-    charge_texts(right)
     return left + right
 
 
@@ -182,7 +161,6 @@ KERNELS: dict[str, Callable[..., np.ndarray]] = {
     "decode_boolean": lambda call, values: values == "true",
     "decode_float": lambda call, values: values.view(np.float64),
     "limit_digits": lambda call, values: values,  # See `find_overflows`.
-    "require_distinct": _require_distinct,
     "in": _match_list,
     "like": _match_pattern,
     "ilike": _match_pattern,

@@ -1,6 +1,5 @@
 """Expressions of a row's columns: their wire form, and their evaluation on Arrow rows."""
 
-from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
@@ -10,12 +9,11 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.arrays.arrow_streams import encode_stream
-from draftmark.arrays.table_sizes import measure_row_texts, split_by_bytes
 from draftmark.concurrency.query_budget import ByteScope
 from draftmark.errors import DraftmarkError
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.arrays import encode_groups
-from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_expression, evaluate_vector
+from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_expression, evaluate_texts, evaluate_vector
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval
 from draftmark.sql.evaluation.kernels import COMPARISONS
 from draftmark.sql.evaluation.vectors import require_exact
@@ -30,7 +28,6 @@ from draftmark.sql.expressions import (
     TableColumn,
     create_call,
     get_scale,
-    walk_expression,
 )
 from draftmark.sql.planning.fixed_point import approximate_number
 from draftmark.sql.planning.lookups import build_lookup, find_sole_lookup, tabulate_expression
@@ -42,8 +39,6 @@ _PARSERS: dict[SqlType, Any] = {
     SqlType.TEXT: str,
     SqlType.BOOLEAN: "True".__eq__,
 }
-_SLICE_BYTES = 64 << 20
-_OBJECT_BYTES = 100  # Of a Decimal, or of a string without its characters.
 _QUOTIENT_TOLERANCE = 1e-14  # Above the relative errors of a float64 quotient and of PostgreSQL's NUMERIC quotient.
 
 
@@ -129,7 +124,10 @@ def evaluate_rows(
     decoded, frame, codes = _load_inputs(expression, rows, is_active)
     frame = frame if raises_errors else replace(frame, is_certain=np.zeros(frame.row_count, np.bool_))
     with ByteScope():
-        values = evaluate_expression(decoded, frame).estimate
+        if decoded.type is SqlType.TEXT and type(decoded) is not Slot:
+            values = evaluate_texts(decoded, frame)
+        else:
+            values = evaluate_expression(decoded, frame).estimate
     values = values.dictionary_encode() if pa.types.is_string(values.type) else values
     return values if codes is None else values.take(codes)
 
@@ -154,27 +152,10 @@ def _test_condition(condition: Expression, frame: Frame) -> np.ndarray:
     return is_true
 
 
-def _slice_frame(condition: Expression, frame: Frame) -> Iterator[Frame]:
-    """Bound the Python objects of an evaluation, so that its memory does not depend on the size of `frame`."""
-    nodes = [node for node in walk_expression(condition) if node.type in (SqlType.TEXT, SqlType.NUMERIC)]
-    if not nodes or frame.row_count < 2:
-        yield frame
-        return
-    text_bytes = measure_row_texts([column.estimate for column in frame.columns], frame.row_count)
-    constant_bytes = max((len(str(node.value)) for node in nodes if type(node) is Constant), default=0)
-    row_bytes = sum(type(node) is not Constant for node in nodes) * (_OBJECT_BYTES + constant_bytes + text_bytes)
-    for start, stop in split_by_bytes(row_bytes, _SLICE_BYTES):
-        yield Frame([build_exact_interval(column.estimate[start:stop]) for column in frame.columns], stop - start)
-
-
 def match_expression(expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None) -> np.ndarray:
     """Return whether `expression` is true in each row. Rows outside the mask `is_active` are not evaluated."""
     condition, frame, codes = _load_inputs(expression, rows, is_active)
-    parts = []
-    for part in _slice_frame(condition, frame):
-        with ByteScope():
-            parts.append(_test_condition(condition, part))
-    results = np.concatenate(parts)
+    results = _test_condition(condition, frame)
     is_true = np.zeros(rows.num_rows, dtype=np.bool_)
     is_true[slice(None) if is_active is None else is_active] = results if codes is None else results[codes]
     return is_true

@@ -5,7 +5,7 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import ComputedKey
-from draftmark.sql.arrays import convert_to_numpy, flip_negative_bits
+from draftmark.sql.arrays import convert_to_numpy, flip_negative_bits, get_null_mask
 from draftmark.sql.binding.operators import build_arithmetic, build_cast
 from draftmark.sql.evaluation.row_expressions import encode_expression, evaluate_rows
 from draftmark.sql.expressions import (
@@ -16,6 +16,7 @@ from draftmark.sql.expressions import (
     Expression,
     Slot,
     SqlType,
+    build_needs_exact_error,
     collect_column_names,
     create_call,
     get_scale,
@@ -55,10 +56,18 @@ def plan_computed_key(call: Call) -> tuple[ComputedKey, Expression] | None:
     return None if key is None else (key, build_cast(value, call.type))
 
 
+def evaluate_key(key: ComputedKey, values: pa.Array) -> pa.Array:
+    """Return the label of each value. A joined column can make it NULL."""
+    encoded = values.dictionary_encode()
+    results = evaluate_rows(key.expression, pa.table({key.column: encoded.dictionary}))
+    labels = (convert_to_numpy(results) + 0).view(np.int64)  # Adding zero turns -0.0 into 0.0.
+    return pa.array(labels, mask=get_null_mask(results) if results.null_count else None).take(encoded.indices)
+
+
 def compute_key_labels(key: ComputedKey, values: np.ndarray) -> np.ndarray:
-    encoded = pa.array(values).dictionary_encode()
-    labels = convert_to_numpy(evaluate_rows(key.expression, pa.table({key.column: encoded.dictionary})))
-    return (labels + 0).view(np.int64)[convert_to_numpy(encoded.indices)]  # Adding zero turns -0.0 into 0.0.
+    if (labels := evaluate_key(key, pa.array(values))).null_count:
+        raise build_needs_exact_error(f'the group key is NULL for some values of "{key.column}"')
+    return convert_to_numpy(labels)
 
 
 def _search_starts(key: ComputedKey, bounds: np.ndarray) -> np.ndarray | None:

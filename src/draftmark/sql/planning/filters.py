@@ -300,12 +300,20 @@ class FilterCompiler:
         days = self._prerequisites.occupied_days.get(key.column)
         if days is None:  # A condition that a subquery's result gave rise to had no chance to request them.
             return ALL_ROWS if self._prerequisites.is_validation else None
-        if len(days) == 0:
-            return NO_ROWS
         bucket_count = len(days) * DAY_US // get_grid(key)[0]
         self._charge_limit("the number of calendar buckets in filters", bucket_count, MAX_CALENDAR_BUCKET_COUNT)
-        edges, labels = compute_time_edges(key, days, days + DAY_US)
-        is_inside = evaluate_condition(condition, Frame([build_exact_interval(pa.array(labels))], len(labels)))[0]
+        edges, labels = compute_time_edges(key, days, days + DAY_US) if len(days) else (days, days)
+        # The last label is that of a NULL time, for which the key of a lookup need not be NULL.
+        values = pa.array(np.append(labels, 0), mask=np.arange(len(labels) + 1) == len(labels))
+        try:
+            is_true = evaluate_condition(condition, Frame([build_exact_interval(values)], len(values)))[0]
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.INVALID_REQUEST:
+                raise
+            return None  # No matching row need have a label for which the condition is undefined.
+        is_inside, matches_null = is_true[:-1], bool(is_true[-1])
+        if len(days) == 0 and not matches_null:
+            return NO_ROWS
         toggles = edges[1:-1][np.diff(is_inside)].tolist()
         self._charge_limit("the number of calendar ranges in filters", len(toggles) // 2, MAX_CALENDAR_RANGE_COUNT)
-        return build_range_condition(key.column, bool(is_inside[0]), toggles, False)
+        return build_range_condition(key.column, bool(is_inside[:1].any()), toggles, matches_null)

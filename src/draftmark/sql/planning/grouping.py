@@ -11,7 +11,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import (
     ColumnKey,
     ComputedKey,
@@ -28,6 +28,7 @@ from draftmark.sql.binding.operators import (
     build_cast,
     build_coalesce,
     build_is_not_distinct,
+    build_is_null,
     build_is_true,
     build_not,
     build_or,
@@ -262,6 +263,15 @@ def _may_collide(node: Expression) -> bool:
     return is_rounded or node.name in ("bucket", "convert_zone", "add_months")
 
 
+def _require_distinct(value: Expression, key_value: Expression) -> Expression:
+    """Return `value`, an injective function of `key_value`, with a check that the latter merges no labels."""
+    nodes = list(walk_expression(key_value))
+    if not any(map(_may_collide, nodes)):
+        return value
+    label = next(node for node in nodes if type(node) is Slot)
+    return create_call("require_distinct", (value, key_value, label), value.type)
+
+
 def _resolve_key(expression: Expression) -> tuple[GroupKey, Expression]:
     if type(expression) is TableColumn:
         is_date = expression.type is SqlType.DATE
@@ -298,12 +308,22 @@ def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call
             require_exact(evaluate_expression(expression, Frame([], 1)), "a group key"), expression.type
         )
         return (KeyCase(condition, None, Constant(constant, expression.type)),)
-    values = require_exact(tabulate_expression(expression, table, raises_errors=False), "a group key")
+    try:
+        interval = tabulate_expression(expression, table, raises_errors=True)
+    except DraftmarkError as error:
+        if error.code is not ErrorCode.INVALID_REQUEST:
+            raise
+        # No row need read the undefined value. The test is true for each row, or raises the error.
+        interval, is_null = tabulate_expression(expression, table, raises_errors=False), build_is_null(expression)
+        condition = build_and(condition, build_or(is_null, build_not(is_null)))
+    values = require_exact(interval, "a group key")
     codes, row_indices = encode_groups([values], len(values))
-    if len(row_indices) == len(values) and table.key_count == 1:  # The groups are those of the join key.
+    is_chained = bool(find_calls(lookup.arguments[0], "lookup"))
+    if len(row_indices) == len(values) and table.key_count == 1 and not is_chained:  # The join key has the same groups.
         with suppress(DraftmarkError):
             key, key_value = _resolve_key(lookup.arguments[0])
-            value = build_lookup((key_value,), [*table.keys, values[:-1]], expression.type)
+            joined_value = build_lookup((key_value,), [*table.keys, values[:-1]], expression.type)
+            value = _require_distinct(joined_value, key_value)
             has_row = build_is_true(build_membership(lookup.arguments, table))
             default = Constant(list_values(values[-1:], expression.type)[0], expression.type)
             return KeyCase(build_and(condition, has_row), key, value), KeyCase(
@@ -357,10 +377,7 @@ def _plan_variable_key(condition: Expression, expression: Expression) -> tuple[K
         if find_calls(expression, "lookup") or (case := _plan_mapped_key(condition, expression)) is None:
             raise
         return (case,)
-    if any(map(_may_collide, walk_expression(value))):
-        label = next(node for node in walk_expression(value) if type(node) is Slot)
-        value = create_call("require_distinct", (value, label), value.type)
-    return (KeyCase(condition, key, value),)
+    return (KeyCase(condition, key, _require_distinct(value, value)),)
 
 
 def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:

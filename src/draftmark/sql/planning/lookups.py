@@ -135,7 +135,8 @@ def find_sole_lookup(expression: Expression) -> Call | None:
             pending += node.arguments
         elif type(node) is not Constant:
             return None
-    return lookups[0] if len({lookup.parameter.subquery_index for lookup in lookups}) == 1 else None
+    sources = {(lookup.parameter.subquery_index, lookup.parameter.table) for lookup in lookups}
+    return lookups[0] if len(sources) == 1 else None
 
 
 def tabulate_expression(expression: Expression, table: LookupTable, raises_errors: bool) -> Interval:

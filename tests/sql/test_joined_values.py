@@ -1,0 +1,124 @@
+"""A joined or generated value has the NULLs, errors and groups of the same expression anywhere else."""
+
+import asyncio
+from collections import Counter
+from datetime import datetime, timedelta
+
+import pyarrow as pa
+import pytest
+
+from draftmark.errors import DraftmarkError
+from draftmark.sql.evaluation import table_lookups
+from draftmark.sql.execution.executor import execute_select
+from draftmark.sql.generated_columns import bind_generated_columns
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
+from tests.sql.harness import NOW_US, ExactSource, list_rows
+
+
+class Database(ExactSource):
+    """`tables` has the column definitions and the columns of each table. Queries start from the first."""
+
+    def __init__(self, **tables):
+        self.sources = {}
+        for name, (definitions, *columns) in tables.items():
+            schema = parse_statement(f"CREATE TABLE {name} ({definitions})").schema
+            arrays = [pa.array(values, field.type) for values, field in zip(columns, schema.to_arrow(), strict=True)]
+            self.sources[name] = ExactSource(pa.table(arrays, schema.to_arrow()), schema)
+        first = next(iter(self.sources.values()))
+        super().__init__(first.rows, first.schema)
+
+    def get_table_source(self, table_name):
+        return self.sources[table_name]
+
+    def query(self, sql):
+        schemas = [source.schema for source in self.sources.values()]
+        plan = plan_select(parse_statement(sql), schemas[0], NOW_US, "UTC", schemas[1:])
+        table = asyncio.run(execute_select(plan, self)).table
+        return list_rows(table.select([i for i in range(len(plan.output_schema)) if i not in plan.bound_indices]))
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("substring(s, strpos(s, '-') + 1)", ["b-c", "yy", "z"]),
+        ("substring(s, 1, n)", ["a-", "x", None]),
+        ("split_part(s, '-', n)", ["b", "x", "z"]),
+        ("split_part(s, '-', n - 1)", ["a", None, ""]),
+        ("replace(s, '-', n::text)", ["a2b2c", "x1yy", "z"]),
+        (f"replace(replace(s, 'y', '{'y' * 100}'), 'y', '{'y' * 100}')", ["a-b-c", None, "z"]),
+        ("to_char(DATE '9999-12-30' + n, 'DD')", [None, "31", "29"]),
+    ],
+)
+def test_generated_value_is_null_only_where_it_is_undefined(expression, expected):
+    schema = parse_statement(f"CREATE TABLE t (s TEXT, n INT, g TEXT GENERATED ALWAYS AS ({expression}) STORED)").schema
+    rows = pa.table({"s": pa.array(["a-b-c", "x-yy", "z"]).dictionary_encode(), "n": [2, 1, -1]})
+    assert bind_generated_columns(schema)["g"].compute_values(rows, raises_errors=False).to_pylist() == expected
+
+
+def test_joined_key_uses_a_computed_argument():
+    database = Database(t=("k INT", [1, 2, 2, 3]), u=("k INT, s TEXT", [1, 2, 3], ["ab:1", "c:2", "ab:3"]))
+    sql = "SELECT substring(s, 1, strpos(s, ':') - 1), COUNT(*) FROM t JOIN u USING (k) GROUP BY 1 ORDER BY 1"
+    assert database.query(sql) == [("ab", 2), ("c", 2)]
+
+
+@pytest.mark.parametrize("number_type", ["INT", "FLOAT8"])
+def test_key_of_two_joins_has_a_null_group(number_type):
+    database = Database(
+        t=("k INT", [1, 2, 2, 3, 3, 3, None]),
+        u=(f"k INT, price {number_type}", [1, 2, 3], [10, 20, 30]),
+        v=("k INT, cost INT", [1, 3], [1, 21]),
+    )
+    joins = "FROM t LEFT JOIN u ON u.k = t.k LEFT JOIN v ON v.k = t.k"
+    for key, expected in [("(price - cost) / 3", [(3, 4)]), ("(cost + t.k) / 2", [(1, 1), (12, 3)])]:
+        assert database.query(f"SELECT {key}, COUNT(*) {joins} GROUP BY 1 ORDER BY 1") == [*expected, (None, 3)]
+
+
+@pytest.mark.parametrize("key_type", ["INT", "BIGINT", "FLOAT8"])
+def test_chain_of_joins_keeps_the_names(key_type):
+    database = Database(
+        t=("k INT", [1, 2, 2, 3]),
+        u=(f"k INT, r {key_type}", [1, 2, 3], [7, 8, None]),
+        v=("r INT, name TEXT", [7, 8], ["a", "b"]),
+    )
+    sql = "SELECT name, COUNT(*) FROM t JOIN u USING (k) LEFT JOIN v ON v.r = u.r GROUP BY 1 ORDER BY 1"
+    assert database.query(sql) == [("a", 1), ("b", 2), (None, 1)]
+
+
+def test_buckets_with_one_join_key_are_not_listed_twice():
+    times = [datetime(2026, 3, 27, 12) + timedelta(days=index) for index in range(5)]
+    days = [datetime(2026, 3, 25) + timedelta(days=index) for index in range(9)]
+    database = Database(t=("ts TIMESTAMPTZ", times), u=("day DATE, label TEXT", days, list(map(str, days))))
+    sql = "SELECT label, COUNT(*) FROM t JOIN u ON date_trunc('day', ts, 'Europe/London')::date = day {} GROUP BY 1"
+    assert len(database.query(sql.format("WHERE ts < '2026-03-29'"))) == 2
+    with pytest.raises(DraftmarkError, match="rounds several buckets"):
+        database.query(sql.format(""))
+
+
+@pytest.mark.parametrize("times", [[datetime(2026, 1, 1), None, None], [None, None, None]])
+def test_comparison_of_calendar_joins_includes_null_times(times):
+    database = Database(
+        t=("ts TIMESTAMP", times), u=("y INT, a INT", [0, 2026], [1, 1]), v=("y INT, b INT", [0, 2026], [2, 2])
+    )
+    key = "coalesce(extract(year from ts), 0)"
+    sql = f"SELECT COUNT(*) FROM t JOIN u ON u.y = {key} JOIN v ON v.y = {key} WHERE "
+    assert (database.query(sql + "b > a"), database.query(sql + "NOT b > a")) == ([(3,)], [(0,)])
+
+
+@pytest.mark.parametrize("key", ["a / b", "coalesce(a / b, 0)", "a / b > 3"])
+def test_undefined_joined_key_is_an_error_only_if_a_row_reads_it(key):
+    database = Database(t=("k INT, x INT", [1, 1, 2], [1, 1, 2]), u=("k INT, a INT, b INT", [1, 2], [8, 9], [2, 0]))
+    sql = f"SELECT {key}, COUNT(*) FROM t JOIN u USING (k) {{}} GROUP BY 1"
+    with pytest.raises(DraftmarkError, match="division by zero"):
+        database.query(sql.format(""))
+    for condition in ("b <> 0", "x = 1", "x * k = 1"):
+        assert database.query(sql.format(f"WHERE {condition}")) == [(True if ">" in key else 4, 2)]
+
+
+def test_text_of_a_large_joined_table_encodes_its_keys_a_few_times(monkeypatch):
+    keys, sizes, find_rows = list(range(0, 600_000, 3)), [], table_lookups.find_rows
+    database = Database(t=("k INT", keys[::2] * 2), u=("k INT, name TEXT", keys, [f"n{key}" for key in keys]))
+    monkeypatch.setattr(table_lookups, "find_rows", lambda *each: sizes.append(len(each[0][0])) or find_rows(*each))
+    rows = database.query("SELECT name, COUNT(*) FROM t JOIN u USING (k) GROUP BY 1")
+    assert Counter(dict(rows)) == Counter({f"n{key}": 2 for key in keys[::2]})
+    assert sum(sizes) < 5 * len(keys)
