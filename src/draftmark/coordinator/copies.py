@@ -252,6 +252,14 @@ class CopyClient:
         return responses
 
 
+class UncopiedChangeError(DraftmarkError):
+    """The coordinator has committed a transaction. If that is only a step of a request, report `reason` instead."""
+
+    def __init__(self, reason: DraftmarkError) -> None:
+        super().__init__(reason.code, f"the change took effect, but {reason}")
+        self.reason = reason
+
+
 class CopiedCoordinator:
     """A gateway's client. A write, or the read of a key, returns only once it would survive the coordinator's loss.
 
@@ -278,7 +286,7 @@ class CopiedCoordinator:
             try:
                 await self._wait_for_copies(writes, revision)
             except DraftmarkError as error:
-                raise DraftmarkError(error.code, f"the change took effect, but {error}") from None
+                raise UncopiedChangeError(error) from None
         return revision
 
     async def _wait_for_copies(self, keys: Collection[str], revision: int) -> None:

@@ -96,7 +96,8 @@ class PreparedInsert:
 
     schema: TableSchema
     rows: pa.Table
-    statement_digest: bytes
+    statement_digest: bytes  # Depends only on the text and the values that the client has sent.
+    source_names: tuple[str, ...] = ()  # The tables and views that its query reads.
 
     @property
     def size_bytes(self) -> int:

@@ -44,6 +44,7 @@ MAX_OUTAGE_S = 3600.0  # No user can be revoked during an outage.
 
 _RENEWAL_INTERVAL_S = 0.2
 _RETRY_INTERVAL_S = 0.02
+_FENCE_TIMEOUT_S = 1.0
 _MAX_VERIFIED_TOKEN_COUNT = 100_000
 _CHANGE_ID_BYTES = 16
 _DECOY_USER = UserRecord("", "restricted", create_decoy_credentials("", b""))  # An unknown name takes as long.
@@ -66,6 +67,7 @@ class Catalog:
         self._coordinator = coordinator
         self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
         self._revision = -1
+        self._confirmed_tick = 0  # The copy has every change that was committed before a shard opened this tick.
         self._snapshots = dict.fromkeys((TABLES_PREFIX, SQL_VIEWS_PREFIX, USERS_PREFIX), Snapshot())
         self._validated_at = -LEASE_S  # When the last successful renewal was sent, by time.monotonic().
         self._change_ids: set[bytes] = set()  # Those that the last majority read showed.
@@ -216,13 +218,34 @@ class Catalog:
                     value = (uuid.uuid4().bytes if invalidates_copies else change_id) + uuid.uuid4().bytes
                     expected = {**(await read_conditions() if read_conditions else {}), VERSION_KEY: expected_revision}
                     writes = {**create_writes(), VERSION_KEY: value}
-                    revision = await self._coordinator.commit_transaction(expected, writes)
+                    try:
+                        revision = await self._coordinator.commit_transaction(expected, writes)
+                    except (DraftmarkError, asyncio.CancelledError):
+                        await self._fence_change(expected_revision, change_id)
+                        raise
                 await self._wait_for_majority(revision)
                 if invalidates_copies:  # A renewal may have seen the change before the witnesses had it.
                     self._lease_expiry_time = time.monotonic() + LEASE_S
         except TimeoutError:
             message = "the coordinator did not confirm the statement within timeout_ms; it may still take effect"
             raise DraftmarkError(ErrorCode.TIMEOUT, message) from None
+
+    async def _fence_change(self, expected_revision: int, change_id: bytes) -> None:
+        """Keep a transaction that is still in flight from being committed after the client's next statement."""
+        with suppress(DraftmarkError, TimeoutError):
+            async with asyncio.timeout(_FENCE_TIMEOUT_S):
+                writes = {VERSION_KEY: change_id + uuid.uuid4().bytes}
+                await self._coordinator.commit_transaction({VERSION_KEY: expected_revision}, writes)
+
+    async def confirm_write(self, schema: TableSchema, last_tick: int, timeout_s: float) -> None:
+        """Raise UNKNOWN_TABLE if the table had lost its name before a shard gave its new rows `last_tick`.
+
+        A replacement takes effect at a tick that is issued after its commit, so one read serves all rows of a tick.
+        """
+        if last_tick > self._confirmed_tick:
+            await self.refresh(timeout_s)
+            self._confirmed_tick = max(self._confirmed_tick, last_tick)
+        self.get_current_schema(schema)
 
     async def wait_for_old_leases(self) -> None:
         """Return once no gateway uses a copy that was invalid when the last `commit_change` ended."""

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import time
+from collections.abc import Awaitable, Callable
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -28,9 +29,18 @@ from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.plan import SelectPlan
 from draftmark.storage.commands import AddTombstone, encode_entry
 
+_FENCE_TIMEOUT_S = 10.0
+
 
 class RowDeleter:
-    def __init__(self, catalog: Catalog, view_cache: ViewCache, engines: Engines) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        view_cache: ViewCache,
+        engines: Engines,
+        fence_abandoned_writes: Callable[[float], Awaitable[None]],
+    ) -> None:
+        self._fence_abandoned_writes = fence_abandoned_writes
         self._catalog = catalog
         self._view_cache = view_cache
         self._engines = engines
@@ -65,6 +75,16 @@ class RowDeleter:
         return label_result(pa.table({}), request, view, "TRUNCATE TABLE")
 
     async def _acquire_complete_view(self, deadline: float) -> ServedView:
+        """Return a view with all the rows that any earlier write, even an abandoned one, will ever store."""
+        if self._view_cache.latest_view.lagging_shards:
+            await self._acquire_current_view(deadline)
+        try:
+            await self._fence_abandoned_writes(min(deadline - time.monotonic(), _FENCE_TIMEOUT_S))
+        except DraftmarkError as error:
+            raise DraftmarkError(error.code, f"no row was deleted, because {error}") from None
+        return await self._acquire_current_view(deadline)
+
+    async def _acquire_current_view(self, deadline: float) -> ServedView:
         view = await self._view_cache.acquire_current_view(deadline - time.monotonic())
         if view.lagging_shards:
             message = f"shard-{min(view.lagging_shards)} is lagging, so no row was deleted; retry when it has returned"
@@ -99,13 +119,14 @@ class RowDeleter:
                 get_deletion_key(schema.table_id, schema.deletion_count): entry,
             }
 
-        await self._catalog.commit_change(create_writes, deadline - time.monotonic())
-        lease_expiry_time = time.monotonic() + LEASE_S
         try:
+            await self._catalog.commit_change(create_writes, deadline - time.monotonic())
+            lease_expiry_time = time.monotonic() + LEASE_S
             await self._view_cache.wait_for_deletions(schema, deadline - time.monotonic())
-        except DraftmarkError:
-            if schema.primary_key:  # Every gateway must know `deletion_count`; see keyed_writes.py.
-                await asyncio.sleep(lease_expiry_time - time.monotonic())
+        except (DraftmarkError, asyncio.CancelledError):
+            # It may be committed, so every gateway must know `truncated_tick`, and the count for keyed_writes.py.
+            if schema is not scope.schema and (predicate is None or schema.primary_key):
+                await asyncio.sleep(LEASE_S)
             raise
         view = self._view_cache.latest_view
         if predicate is None:  # Every gateway must know `truncated_tick`.

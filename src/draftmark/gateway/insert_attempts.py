@@ -19,6 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftmark.coordinator.base import ABSENT_ENTRY, Coordinator, Snapshot, VersionedValue, delete_keys
+from draftmark.coordinator.copies import UncopiedChangeError
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import INSERT_ATTEMPTS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -38,6 +39,7 @@ class AttemptRecord(msgspec.Struct, frozen=True):
     deletion_counts: dict[str, int]  # By table id, before that attempt.
     attempt_index: int = 0
     is_running: bool = True
+    start_tick: int = 0  # The key's rows have later ticks. Release 0.5.0 ignores and omits it.
 
 
 class SupersededError(DraftmarkError):
@@ -52,6 +54,7 @@ class InsertAttempt:
         statement_digest: bytes,
         deletion_counts: dict[str, int],
         request_attempt: tuple[str, int] | None,
+        start_tick: int = 0,
     ) -> None:
         request_id, attempt_index = request_attempt or (uuid.uuid4().hex, 0)
         name = hashlib.sha256(statement_digest + request_id.encode()).hexdigest()[:32]
@@ -61,9 +64,9 @@ class InsertAttempt:
         self._record_key = self._statement_prefix + name
         self._assignment_key = self._get_assignment_key(self._record_key)
         self._fence: dict[str, int] = {}
-        self.record = AttemptRecord(name, time.time(), deletion_counts, attempt_index)
+        self.record = AttemptRecord(name, time.time(), deletion_counts, attempt_index, start_tick=start_tick)
         self.is_resumed = False  # Whether `record` has the key of an unacknowledged attempt.
-        self.may_be_finished = False
+        self.may_be_finished = False  # Whether the deletion of the record was sent.
 
     def _get_assignment_key(self, record_key: str) -> str:
         return f"{self._table_prefix}assignments/{record_key.removeprefix(self._statement_prefix)}"
@@ -139,6 +142,7 @@ class InsertAttempt:
         while True:
             entry = await self._coordinator.read_entry(self._record_key) or ABSENT_ENTRY
             writes = {self._record_key: encode_record(record) if record else None}
+            self.may_be_finished |= record is None
             if await self._coordinator.commit_transaction({**self._fence, self._record_key: entry.revision}, writes):
                 return
             assignment = await self._coordinator.read_entry(self._assignment_key) or ABSENT_ENTRY
@@ -153,10 +157,11 @@ class InsertAttempt:
 
     async def finish_attempt(self, deadline: float) -> None:
         """Delete the record, after which the same statement stores its own rows."""
-        self.may_be_finished = True
         while True:
             try:
                 return await self._write_record(None)
+            except UncopiedChangeError:  # The next statement will find no record, so this one must succeed.
+                return
             except DraftmarkError as error:
                 if isinstance(error, SupersededError) or time.monotonic() > deadline:
                     raise

@@ -147,10 +147,12 @@ class GatewayService:
         self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, auditor)
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._exporter = RowExporter(context, self._shard_client, self._view_cache, self._query_runner, self._engines)
-        self._table_writer = TableWriter(context.coordinator, self._catalog, self.insert_rows, self.find_used_keys)
+        self._table_writer = TableWriter(
+            context.coordinator, self._catalog, self._view_cache, self.insert_rows, self.find_used_keys
+        )
         self._replacer = TableReplacer(context.coordinator, self._catalog, self._view_cache)
         self._keyed_writes = KeyedWritePreparer(context, self._shard_client, self._view_cache)
-        self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
+        self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines, self._writer.fence_abandoned_writes)
         execute_locally = partial(self._admit_statement, self._execute_locally)
         self._offloader = QueryOffloader(context.gateway_config, load, execute_locally, self.metrics.registry)
 
@@ -375,7 +377,7 @@ class GatewayService:
     ) -> PreparedInsert:
         schema = await self.get_table(statement.table_name, user, "INSERT")
         result = await self._run_exact_query(bind_insert(statement, schema), request, user, backlog_entry)
-        return await collect_insert(schema, result, request.sql, statement.is_values)
+        return await collect_insert(schema, result, request.sql, statement)
 
     async def _write_rows(
         self, statement: Insert | CreateTableAs, request: QueryRequest, user: User, backlog_entry: BacklogEntry
@@ -384,11 +386,11 @@ class GatewayService:
         if isinstance(statement, Insert):
             insert = await self._evaluate_insert(statement, request, user, backlog_entry)
             command, deadline = insert.command, time.monotonic() + timeout_s
-            tick = await self._table_writer.store_inserts([insert], request, user, deadline, self._wait_for_rows)
+            await self._table_writer.store_inserts([insert], request, user, deadline, self._wait_for_rows)
         else:
             await self._catalog.refresh(timeout_s)
             user = await self._authorize_user(user, "writer", timeout_s)
-            command, tick = "CREATE TABLE AS", 0
+            command = "CREATE TABLE AS"
             if not (statement.if_not_exists and statement.table_name in self._catalog.relations):
                 check_name_is_free(self._catalog.relations, statement.table_name)
                 columns, result = (
@@ -397,13 +399,12 @@ class GatewayService:
                 )
                 if statement.has_data:
                     result = await self._run_exact_query(statement.select, request, user, backlog_entry)
-                row_count, tick = await self._table_writer.create_table(statement, columns, result, user, timeout_s)
+                create_table = self._table_writer.create_table
+                row_count = await create_table(statement, columns, result, user, timeout_s, self._wait_for_rows)
                 command = f"SELECT {row_count}" if statement.has_data else command
-            await self._wait_for_rows(tick)
-        view = self._view_cache.latest_view
-        return dataclasses.replace(
-            label_result(pa.table({}), request, view, command), watermark=format_watermark(max(tick, view.tick))
-        )
+            else:
+                await self._wait_for_rows(0)
+        return label_result(pa.table({}), request, self._view_cache.latest_view, command)
 
     async def insert_rows(
         self,
@@ -417,6 +418,9 @@ class GatewayService:
         if is_local:
             await self._writer.admit_local_batch(schema, lambda: self._has_training_backlog(schema))
         with self._count_errors(), self.metrics.insert_seconds.time():
+            if schema.primary_key and schema.primary_key.version_column:
+                # The lease may hide a DELETE whose client has left. See keyed_writes.py.
+                await self._catalog.refresh(_CATALOG_TIMEOUT_S)
             user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
             require_privilege(user, "INSERT", schema.name, schema.table_id)
             current = self._catalog.get_current_schema(schema)
@@ -434,6 +438,7 @@ class GatewayService:
             first_tick, last_tick = await self._writer.write_batch(
                 schema, rows, idempotency_key, is_retry_only, wait_for_truncation
             )
+            await self._catalog.confirm_write(schema, last_tick, _CATALOG_TIMEOUT_S)
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)
         return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))

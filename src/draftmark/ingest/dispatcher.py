@@ -183,7 +183,8 @@ class Dispatcher:
             members = [group[index] for index in chunk_indices]
             for pending in members:
                 pending.piece_count += 1
-            future = self.get_outbox(shard_id).submit_rows(command, partial(_renew_leases, command, members))
+            senders = [pending.chunk.sender for pending in members]
+            future = self.get_outbox(shard_id).submit_rows(command, partial(_renew_leases, command, members), senders)
             future.add_done_callback(partial(_record_ticks, shard_id, members))
         return list(commands)
 

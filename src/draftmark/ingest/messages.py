@@ -7,13 +7,30 @@ from draftmark.rpc import Method
 from draftmark.storage.shard_store import TableState
 
 
+class PrimaryTime(msgspec.Struct, frozen=True, array_like=True):
+    primary_id: int  # Random for each term of a primary.
+    time_s: float  # On its monotonic clock.
+
+
+class WriteOrder(msgspec.Struct, frozen=True, array_like=True):
+    """See write_order.py."""
+
+    confirmed_time: PrimaryTime | None  # When the clients of the entry's rows were still waiting. None without rows.
+    keyed_age_s: float | None = None  # Since the start of its latest write to a table with a primary key, if any.
+    is_resent: bool = False  # Whether the previous entry was refused.
+    is_deletion: bool = False
+
+
 class WriteRequest(msgspec.Struct, frozen=True, array_like=True):
     shard_id: int
     entry: memoryview  # The output of storage.commands.encode_entry.
+    order: WriteOrder | None = None  # Release 0.5.0 ignores it, and sends no `time`.
 
 
 class WriteResponse(msgspec.Struct, frozen=True, array_like=True):
     results: bytes  # The input of storage.commands.decode_results.
+    time: PrimaryTime | None = None
+    is_refused: bool = False  # Because of `order`. No command was applied.
 
 
 class CloseTickRequest(msgspec.Struct, frozen=True):

@@ -4,14 +4,18 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.ingest.messages import WRITE, WriteOrder, WriteRequest
+from draftmark.ingest.write_order import PrimaryClock, Sender, confirm_senders
 from draftmark.replication.client import ShardClient
 from draftmark.storage.commands import AppendRows, CloseTick, Command, Result, decode_results, encode_entry
+from draftmark.storage.shard_state import MAX_TICK
 
 COMMAND_TIMEOUT_S = 20.0
 CALL_TIMEOUT_S = 10.0
@@ -32,6 +36,11 @@ class _QueuedCommand(NamedTuple):
     deadline_s: float
     size_bytes: int = 0  # Positive if it has rows.
     renew_leases: Callable[[], Command] | None = None
+    senders: Sequence[Sender] = ()  # Of each piece.
+
+    @property
+    def is_keyed(self) -> bool:
+        return bool(self.senders) and isinstance(self.command, AppendRows) and bool(self.command.schema.primary_key)
 
     @property
     def age_s(self) -> float:
@@ -98,6 +107,9 @@ class ShardOutbox:
         self._sender: asyncio.Task[None] | None = None
         self._is_flush_requested = False
         self._unanswered_since_s: float | None = None
+        self._clock = PrimaryClock()
+        self._refusal_time_s = -math.inf
+        self._is_resending = False  # Whether the last entry with rows was refused.
 
     @property
     def is_writable(self) -> bool:
@@ -108,14 +120,16 @@ class ShardOutbox:
         """For how long the oldest unsent rows have waited."""
         return self._row_queue[0].age_s if self._row_queue else 0.0
 
-    def submit_rows(self, command: AppendRows, renew_leases: Callable[[], Command]) -> asyncio.Future[Result]:
+    def submit_rows(
+        self, command: AppendRows, renew_leases: Callable[[], Command], senders: Sequence[Sender] = ()
+    ) -> asyncio.Future[Result]:
         """Like `submit_command`. `renew_leases` returns `command` with its newest leases when it is sent."""
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         deadline_s, size_bytes = (
             time.monotonic() + COMMAND_TIMEOUT_S,
             command.measure_columns() + _COMMAND_OVERHEAD_BYTES + _COLUMN_OVERHEAD_BYTES * len(command.schema.columns),
         )
-        self._row_queue.append(_QueuedCommand(command, future, deadline_s, size_bytes, renew_leases))
+        self._row_queue.append(_QueuedCommand(command, future, deadline_s, size_bytes, renew_leases, senders))
         return future
 
     def submit_command(self, command: Command) -> asyncio.Future[Result]:
@@ -153,31 +167,60 @@ class ShardOutbox:
             if items and items[-1].size_bytes and (tick := self._get_issued_tick()):
                 # A shard that has missed ticks would give new rows an old stamp, which may already have expired.
                 items.insert(0, _QueuedCommand(CloseTick(tick), None, 0.0))
+            request = await self._build_request(items)
             sent_at_s = time.monotonic()
             self._unanswered_since_s = self._unanswered_since_s or sent_at_s
-            commands = [item.renew_leases() if item.renew_leases else item.command for item in items]
-            request = WriteRequest(self.shard_id, memoryview(encode_entry(commands)))
             try:
                 response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
             except DraftmarkError as error:
                 self._window.release_slot(self, None)
                 self.last_error = error.message
-                for item in reversed(items):
-                    if error.retryable:
-                        (self._row_queue if item.size_bytes else self._small_queue).appendleft(item)
-                    else:
-                        self._fail_command(item, error.code, error.message)
+                if error.retryable:
+                    self._requeue_commands(items)
+                for item in () if error.retryable else items:
+                    self._fail_command(item, error.code, error.message)
                 self._fail_expired_commands(error.message)
                 self._is_flush_requested = any(self._queues)
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
-            self._window.release_slot(self, time.monotonic() - sent_at_s)
+            self._window.release_slot(self, None if response.is_refused else time.monotonic() - sent_at_s)
             self._unanswered_since_s = None
+            if response.time:
+                self._clock.add_sample(response.time)
+            if response.is_refused:
+                self._requeue_commands(items)
+                self._is_flush_requested = self._is_resending = True
+                self._refusal_time_s = time.monotonic()
+                continue
             if items and items[-1].size_bytes:
-                self.last_error = ""
+                self.last_error, self._is_resending = "", False
             for item, result in zip(items, decode_results(response.results), strict=True):
                 if item.future is not None and not item.future.done():
                     item.future.set_result(result)
+
+    async def _build_request(self, items: list[_QueuedCommand]) -> WriteRequest:
+        """A piece of an abandoned write gets an expired lease, unless only a deletion can override it and none has."""
+        confirmed_time_s = min((sender.start_time_s for item in items for sender in item.senders), default=math.inf)
+        keyed_times_s = [sender.start_time_s for item in items if item.is_keyed for sender in item.senders]
+        if is_confirmed := bool(keyed_times_s) or confirmed_time_s <= self._refusal_time_s:
+            confirmed_time_s = await confirm_senders()
+        commands = [item.renew_leases() if item.renew_leases else item.command for item in items]
+        for index, (item, command) in enumerate(zip(items, commands, strict=True)):
+            if is_confirmed and isinstance(command, AppendRows) and any(each.is_abandoned for each in item.senders):
+                pairs = zip(command.pieces, item.senders, strict=True)
+                pieces = [replace(piece, lease_tick=-MAX_TICK) if each.is_abandoned else piece for piece, each in pairs]
+                commands[index] = replace(command, pieces=pieces)
+        entry = memoryview(encode_entry(commands))
+        order = WriteOrder(
+            self._clock.convert_time(confirmed_time_s) if confirmed_time_s < math.inf else None,
+            time.monotonic() - max(keyed_times_s) if keyed_times_s else None,
+            self._is_resending,
+        )
+        return WriteRequest(self.shard_id, entry, order)
+
+    def _requeue_commands(self, items: list[_QueuedCommand]) -> None:
+        for item in reversed(items):
+            (self._row_queue if item.size_bytes else self._small_queue).appendleft(item)
 
     def _take_commands(self) -> list[_QueuedCommand]:
         items: list[_QueuedCommand] = []

@@ -1,7 +1,7 @@
 """Splitting chunks of batches into one AppendRows command per shard."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import pyarrow as pa
@@ -10,6 +10,7 @@ import zstandard
 from draftmark.arrays.sorting import sort_by_key
 from draftmark.arrays.table_sizes import combine_column, compact_dictionary
 from draftmark.catalog.schema import TableSchema
+from draftmark.ingest.write_order import Sender
 from draftmark.storage.commands import AppendRows, Piece
 from draftmark.storage.row_blocks import encode_blocks
 
@@ -30,6 +31,7 @@ class Chunk:
     batch_key: bytes = b""
     is_key_permanent: bool = False
     stream_key: bytes = b""
+    sender: Sender = field(default_factory=Sender)
 
     def select_rows(self, piece_id: bytes, route: np.ndarray, is_selected: np.ndarray) -> "Chunk":
         """`route` is the result of `route_rows`."""

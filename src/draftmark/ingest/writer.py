@@ -48,6 +48,7 @@ from draftmark.ingest.routing_history import LaggingShards
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
 from draftmark.ingest.splitting import Chunk
+from draftmark.ingest.write_order import Sender, fence_shards
 from draftmark.replication.client import ShardClient
 from draftmark.replication.lost_keys import list_shards_with_lost_keys
 from draftmark.replication.override import list_affecting_losses, list_lost_ticks, list_unrecorded_overrides
@@ -102,6 +103,7 @@ class _Batch:
     chunk_row_count: int
     chunk_sizes: dict[range, int]
     is_too_large: bool  # It is then accepted only as a retry.
+    sender: Sender
     batch_key: bytes = b""  # Of `idempotency_key`, once its home is known.
 
     @property
@@ -134,6 +136,7 @@ class BatchWriter:
         get_lagging_shards: Callable[[], Mapping[int, int | None]] = dict,
     ) -> None:
         self._context = context
+        self._shard_client = shard_client
         self._get_published_tick = get_published_tick
         self._get_issued_tick = get_issued_tick
         self._get_lagging_shards = get_lagging_shards  # Of the published view.
@@ -178,9 +181,10 @@ class BatchWriter:
         """Store validated `rows` durably and return the first and last of their ticks.
 
         After OVERLOADED, LIMIT_EXCEEDED or IDEMPOTENCY_CONFLICT this call has stored nothing. After another error the
-        batch may be partly stored, and a call with the same `idempotency_key` completes it. Cancellation does not stop
-        the write. With `is_retry_only`, a new key is an IDEMPOTENCY_CONFLICT. Pass `wait_for_truncation` while answers
-        may still have the rows up to `schema.truncated_tick`.
+        batch may be partly stored, and a call with the same `idempotency_key` completes it. After a cancellation
+        or an error, more rows may be stored, but none after a later write that overrides them; see write_order.py.
+        With `is_retry_only`, a new key is an IDEMPOTENCY_CONFLICT. Pass `wait_for_truncation` while answers may still
+        have the rows up to `schema.truncated_tick`.
         """
         if idempotency_key and idempotency_key.startswith(PERMANENT_KEY_PREFIX):
             await self._wait_for_barrier()
@@ -189,11 +193,18 @@ class BatchWriter:
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
         size_bytes = rows.get_total_buffer_size()
         self._admission.admit_batch(size_bytes, self._get_published_tick(), time.monotonic())
-        prepare = partial(_prepare_batch, schema, rows, size_bytes, idempotency_key, len(self._context.topology.shards))
+        sender, shard_count = Sender(), len(self._context.topology.shards)
+        prepare = partial(_prepare_batch, schema, rows, size_bytes, idempotency_key, shard_count, sender)
         task = asyncio.create_task(self._write_admitted_batch(prepare, size_bytes, is_retry_only, wait_for_truncation))
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)
-        return await asyncio.shield(task)
+        try:
+            return await asyncio.shield(task)
+        finally:
+            sender.is_abandoned = True
+
+    async def fence_abandoned_writes(self, timeout_s: float) -> None:
+        await fence_shards(self._shard_client, list(self._context.topology.shards), timeout_s)
 
     async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
         """Return the keys that have a record, without creating one."""
@@ -356,6 +367,10 @@ class BatchWriter:
             may_expire = self._may_expire_unpublished(schema, piece_ticks, published_tick, lagging_shards)
             if None not in ticks and not may_expire:
                 break
+            if batch.sender.is_abandoned:
+                if batch.idempotency_key is None:  # No retry needs its record.
+                    break
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, "the batch was abandoned before it was stored")
             is_retry = True
             await asyncio.sleep(LEASE_RETRY_S)
             while may_expire and self._get_published_tick() == published_tick:
@@ -621,6 +636,7 @@ class BatchWriter:
                     batch.batch_key,
                     is_key_permanent,
                     stream_key,
+                    batch.sender,
                 )
             )
         return chunks
@@ -647,7 +663,8 @@ class BatchWriter:
                 rows = batch.rows.slice(row_range.start, len(row_range)).filter(is_missing)
                 piece_id = routing.batch_id + index.to_bytes(4, "little")
                 size_bytes = batch.chunk_sizes.get(row_range) or measure_chunk(rows, batch.shard_count)
-                chunks.append(Chunk(piece_id, record.lease_tick, rows, size_bytes, route[is_missing].copy))
+                route_rows = route[is_missing].copy
+                chunks.append(Chunk(piece_id, record.lease_tick, rows, size_bytes, route_rows, sender=batch.sender))
         return chunks, stored
 
     async def _fetch_piece_ticks(self, schema: TableSchema, chunks: list[Chunk]) -> dict[bytes, PieceTicks]:
@@ -733,7 +750,7 @@ def _list_earlier_proposals(proposal: Routing, batch: _Batch) -> Iterator[Routin
 
 
 def _prepare_batch(
-    schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None, shard_count: int
+    schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None, shard_count: int, sender: Sender
 ) -> _Batch:
     rows = rows.combine_chunks()
     digest = bytes(DIGEST_BYTES)
@@ -764,4 +781,5 @@ def _prepare_batch(
         chunk_row_count,
         chunk_sizes or {},
         chunk_sizes is None,
+        sender,
     )

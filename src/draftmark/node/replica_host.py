@@ -29,6 +29,7 @@ from draftmark.replication.follower import build_poll_reply
 from draftmark.replication.messages import Poll, PollReply
 from draftmark.replication.methods import CopyContents, Envelope, NodeReport, ReplicaStatus, ShardCopy
 from draftmark.replication.override import is_override_source
+from draftmark.replication.primary import Primary
 from draftmark.replication.quorum import compute_write_quorum
 from draftmark.replication.state import ReplicaState
 from draftmark.replication.survey import survey_nodes
@@ -102,6 +103,9 @@ class ReplicaHost:
             async with self._catch_up_locks[shard_id]:
                 await catch_up_source(self._node.context, hosted, store)
         return await hosted.propose(payload, is_awaited)
+
+    def get_primary(self, shard_id: int) -> Primary | None:
+        return self._get_replica(shard_id).replica.primary
 
     def require_row_space(self, shard_id: int) -> None:
         hosted = self._get_replica(shard_id)

@@ -1,5 +1,7 @@
 """The node's RPC handlers that append to a shard's log."""
 
+from weakref import WeakKeyDictionary
+
 from draftmark.catalog.replaced_rows import get_keyed_table_id, get_replaced_table_id
 from draftmark.coordinator.context import ProcessContext
 from draftmark.ingest.messages import (
@@ -15,8 +17,10 @@ from draftmark.ingest.messages import (
     WriteRequest,
     WriteResponse,
 )
+from draftmark.ingest.write_order import WriteFence
 from draftmark.node.replacements import ReplacementResolver
 from draftmark.node.replica_host import ReplicaHost
+from draftmark.replication.primary import Primary
 from draftmark.storage.commands import CloseTick, DropRows, encode_entry
 from draftmark.storage.disk_space import has_bulk_data
 from draftmark.storage.shard_store import TableState
@@ -24,13 +28,27 @@ from draftmark.storage.shard_store import TableState
 
 def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
     resolver = ReplacementResolver(host)
+    fences: WeakKeyDictionary[Primary, WriteFence] = WeakKeyDictionary()
+
+    async def get_fence(shard_id: int) -> tuple[Primary, WriteFence]:
+        while (primary := host.get_primary(shard_id)) is None or primary not in fences:
+            await host.propose(shard_id, encode_entry([CloseTick(0)]))
+            if primary is not None:
+                fences.setdefault(primary, WriteFence())
+        return primary, fences[primary]
 
     async def write_entry(request: WriteRequest) -> WriteResponse:
         # A malformed entry would stop every replica once it is committed.
         if has_rows := has_bulk_data(request.entry):
             host.require_row_space(request.shard_id)
+        fence = None
+        if request.order:
+            primary, fence = await get_fence(request.shard_id)
+            if not await fence.admit_entry(request.order) or primary is not host.get_primary(request.shard_id):
+                return WriteResponse(b"", fence.read_time(), is_refused=True)
         # A reader of a follower's rows waits for a later tick, which applies them too.
-        return WriteResponse(await host.propose(request.shard_id, request.entry, is_awaited=not has_rows))
+        results = await host.propose(request.shard_id, request.entry, is_awaited=not has_rows)
+        return WriteResponse(results, fence.read_time() if fence else None)
 
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
         await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))

@@ -1,5 +1,7 @@
 """Sends each statement to the gateway, or to the catalog engine if it reads no user table."""
 
+import dataclasses
+import hashlib
 import sys
 import weakref
 from collections.abc import Callable, Sequence
@@ -18,6 +20,7 @@ from draftmark.concurrency.request_priority import PriorityRequest
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import Gateway, PreparedInsert
 from draftmark.gateway.long_statements import run_sql_work
+from draftmark.process.formats import get_active_formats
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_relations
@@ -91,16 +94,23 @@ class Executor:
             return self._hold_result(convert_answer(answer, self._settings.has_answer_columns))
         return Result(answer.command, [describe_field(field) for field in answer.table.schema], answer.table)
 
-    async def prepare_insert(self, statement: Statement, literals: Sequence[str]) -> PreparedInsert:
+    async def prepare_insert(
+        self, statement: Statement, literals: Sequence[str], values_digest: bytes
+    ) -> PreparedInsert:
         self._settings.has_query = True
         request = msgspec.structs.replace(self._settings.request, sql=statement.bind_parameters(literals))
         with self._connection.watch_disconnect(self._backend.cancel_statement):
-            return await self._gateway.prepare_insert(request, self._backend.user)
+            insert = await self._gateway.prepare_insert(request, self._backend.user)
+        if not literals or get_active_formats().messages < 2:  # Release 0.5.0 hashes the text with its typed literals.
+            return insert
+        text = msgspec.msgpack.encode((statement.fragments, statement.parameter_indices))
+        return dataclasses.replace(insert, statement_digest=hashlib.sha256(text + values_digest).digest())
 
     async def commit_inserts(self, inserts: Sequence[PreparedInsert]) -> None:
         key = self._settings.values[IDEMPOTENCY_KEY_SETTING]
         request = msgspec.structs.replace(self._settings.request, idempotency_key=key or None)
-        await self._gateway.commit_inserts(inserts, request, self._backend.user, self._connection.require_client)
+        with self._connection.watch_disconnect(self._backend.cancel_statement):
+            await self._gateway.commit_inserts(inserts, request, self._backend.user, self._connection.require_client)
         if key:
             self._settings.clear_idempotency_key()
 

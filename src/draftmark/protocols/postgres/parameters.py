@@ -1,5 +1,6 @@
 """Conversion of Bind parameters to SQL literals. A value is a keyword or a quoted string, never raw text."""
 
+import hashlib
 import re
 import struct
 import uuid
@@ -42,6 +43,16 @@ BOOLEAN_SPELLINGS = dict.fromkeys(["t", "true", "on", "y", "yes", "1"], True) | 
 
 def format_parameters(parameters: Sequence[bytes | None], oids: Sequence[int], formats: Sequence[int]) -> list[str]:
     return _collect_literals(map(_format_parameter, parameters, oids, [code == 1 for code in formats]))
+
+
+def compute_values_digest(parameters: Sequence[bytes | None], oids: Sequence[int], formats: Sequence[int]) -> bytes:
+    """Hash the text of valid `parameters`, without their types and formats, which a driver changes between attempts."""
+    digest = hashlib.sha256()
+    for data, oid, code in zip(parameters, oids, formats, strict=True):
+        is_converted = data is not None and code == 1 and oid not in ELEMENT_OIDS
+        text = _convert_binary_to_text(data or b"", oid).encode() if is_converted else data
+        digest.update(b"NULL" if text is None else b"%d:%b" % (len(text), text))
+    return digest.digest()
 
 
 def _collect_literals(literals: Iterable[str]) -> list[str]:

@@ -26,7 +26,7 @@ from draftmark.protocols.postgres.copy import Copy, CopyEncoder, parse_copy
 from draftmark.protocols.postgres.data_rows import RowEncoder
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.executor import QUERY_KEYWORDS, Executor
-from draftmark.protocols.postgres.parameters import format_parameters
+from draftmark.protocols.postgres.parameters import compute_values_digest, format_parameters
 from draftmark.protocols.postgres.results import Result
 from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statement_checks import MAX_PENDING_COUNT, PendingStatements, check_syntax
@@ -70,6 +70,8 @@ class _Portal:
     row_offset: int = 0
     is_last: bool | None = None  # Whether a commit follows the statement. None until a later message tells.
     is_in_implicit_block: bool = False  # Whether its Query message has other statements.
+    is_message_end: bool = False  # Whether it is the last statement of a Query message.
+    values_digest: bytes = b""  # Of the parameters of an INSERT.
 
 
 def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Sequence[Sequence[Any]]]:
@@ -103,6 +105,7 @@ class Session:
         self._transaction = Transaction(settings)
         self._pending_statements = PendingStatements(executor, settings)
         self._lookahead_frames: deque[tuple[bytes, bytes | SkippedFrameError]] = deque()
+        self._has_unreported_change = False
 
     async def run(self) -> None:
         self._connection.write(messages.encode_backend_key(self._backend.process_id, self._backend.secret_key))
@@ -203,12 +206,20 @@ class Session:
             portal = _Portal(
                 _PreparedStatement(current, []), [], [], is_last=is_last, is_in_implicit_block=len(statements) > 1
             )
+            portal.is_message_end = following is None
             await self._execute_portal(portal, max_row_count=0, is_simple=True)
 
     async def _store_inserts(self) -> None:
         """As in PostgreSQL, a failure ends the transaction block too."""
         self._transaction.is_in_block = False
         await self._executor.commit_inserts(self._transaction.inserts)
+        self._has_unreported_change = True
+
+    async def _report_change(self) -> None:
+        """A client repeats a change whose success it lacks, so that must not wait for its later statements."""
+        if self._has_unreported_change:
+            self._has_unreported_change = False
+            await self._connection.flush()
 
     async def _store_implicit_inserts(self) -> None:
         async with self._backend.run_cancelable(self._settings.statement_timeout_s):
@@ -225,6 +236,7 @@ class Session:
         self._connection.write(
             messages.encode_ready_for_query(self._transaction.is_in_block, self._transaction.is_failed)
         )
+        await self._report_change()
 
     def _end_transaction(self) -> None:
         self._portals.clear()
@@ -287,9 +299,13 @@ class Session:
                 f"but the statement requires {len(prepared.parameter_oids)}",
             )
         formats = frontend.expand_formats(request.parameter_formats, len(request.parameters))
-        convert = partial(format_parameters, request.parameters, prepared.parameter_oids, formats)
-        literals = await self._executor.run_sql_work(convert, sum(len(data or b"") + 1 for data in request.parameters))
+        values = request.parameters, prepared.parameter_oids, formats
+        size_bytes = sum(len(data or b"") + 1 for data in request.parameters)
+        literals = await self._executor.run_sql_work(partial(format_parameters, *values), size_bytes)
         portal = _Portal(prepared, literals, request.result_formats)
+        if prepared.statement and prepared.statement.keyword == "insert":
+            digest = partial(compute_values_digest, *values)
+            portal.values_digest = await self._executor.run_sql_work(digest, size_bytes)
         self._reserve_memory(portal, name, [*literals, request.result_formats])
         self._portals[name] = portal
         self._pending_statements.add_statement(prepared.statement, prepared.parameter_oids, literals)
@@ -353,12 +369,17 @@ class Session:
             result = portal.result
             self._connection.write(b"".join(result.notices))
             result.notices = []
-            if not result.columns:
-                self._connection.write(messages.encode_command_complete(result.tag))
+            if result.columns:
+                if is_simple:
+                    self._send_description(result.columns, [])
+                await self._send_rows(portal, result, max_row_count)
                 return
-            if is_simple:
-                self._send_description(result.columns, [])
-            await self._send_rows(portal, result, max_row_count)
+            if portal.is_message_end and self._transaction.inserts and not self._transaction.is_in_block:
+                await self._store_inserts()  # As in PostgreSQL, its error replaces the last command tag.
+                self._end_transaction()
+        self._connection.write(messages.encode_command_complete(result.tag))
+        if not portal.is_message_end:
+            await self._report_change()
 
     async def _send_rows(self, portal: _Portal, result: Result, max_row_count: int) -> None:
         formats = frontend.expand_formats(portal.result_formats, len(result.columns))
@@ -398,9 +419,9 @@ class Session:
         if self._transaction.inserts and (statement.keyword != "insert" or _has_select(statement)):
             self._transaction.check_reads(await self._executor.list_table_ids(statement, literals))
 
-    async def _run_insert(self, statement: Statement, literals: list[str]) -> Result:
+    async def _run_insert(self, statement: Statement, portal: _Portal) -> Result:
         self._transaction.check_change("INSERT", is_irreversible=False, is_last=False)
-        insert = await self._executor.prepare_insert(statement, literals)
+        insert = await self._executor.prepare_insert(statement, portal.literals, portal.values_digest)
         weakref.finalize(insert, SESSION_LIMIT.reserve(insert.size_bytes, self._backend.user.name).release)
         self._transaction.add_insert(insert)
         return Result(insert.command)
@@ -415,11 +436,12 @@ class Session:
             return self._run_command(sql, portal.is_in_implicit_block)
         await self._check_reads(statement, portal.literals)
         if keyword == "insert":
-            return await self._run_insert(statement, portal.literals)
+            return await self._run_insert(statement, portal)
         if keyword in _DDL_KEYWORDS:
             await self._check_change(statement, portal)
         result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
         self._transaction.has_ddl |= self._transaction.is_in_block and keyword in _DDL_KEYWORDS
+        self._has_unreported_change |= keyword in _DDL_KEYWORDS
         return result
 
     async def _check_change(self, statement: Statement, portal: _Portal) -> None:

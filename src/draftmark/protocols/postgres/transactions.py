@@ -52,7 +52,10 @@ class Transaction:
             raise PostgresError(SqlState.IN_FAILED_TRANSACTION, message)
 
     def check_change(self, command: str, is_irreversible: bool, is_last: bool) -> None:
-        """Refuse a change that PostgreSQL would refuse or might roll back. `is_last` means that a commit follows it."""
+        """Refuse a change that PostgreSQL would refuse or might roll back, or that could outlast earlier inserts.
+
+        `is_last` means that a commit follows it.
+        """
         if self._settings.values[READ_ONLY_SETTING] == "on":
             raise PostgresError(SqlState.READ_ONLY_TRANSACTION, f"cannot execute {command} in a read-only transaction")
         if is_irreversible and not is_last:
@@ -60,6 +63,12 @@ class Transaction:
                 SqlState.ACTIVE_TRANSACTION,
                 f"this {command} cannot be rolled back, so it cannot run inside a transaction block, or before another "
                 "statement of the same message or pipeline; send it alone, with autocommit",
+            )
+        if is_irreversible and self.inserts:
+            raise PostgresError(
+                SqlState.ACTIVE_TRANSACTION,
+                f"this {command} cannot be rolled back, and the rows of this transaction's INSERT are stored only at "
+                f"its end; send the {command} after the COMMIT",
             )
 
     def roll_back(self, snapshot: SettingsSnapshot | None = None, insert_count: int = 0) -> list[bytes]:
