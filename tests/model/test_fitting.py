@@ -116,14 +116,14 @@ def test_pilot_is_independent_of_the_sample_with_the_same_seed():
     assert len(np.intersect1d(pilot["row_id"], sample.columns["row_id"])) == pytest.approx(ROW_COUNT / 16, rel=0.15)
 
 
-def test_grown_values_raise_the_level_whatever_the_seed():
+def test_grown_values_keep_the_level_and_a_bounded_sample():
     columns = draw_columns(np.random.default_rng(7), 60_000)
     schema, rows = create_table(columns)
     _, grown = create_table(columns | {"pieces": columns["pieces"] * 10**6})
     plan = plan_rows(schema, rows[::20], settings=replace(SETTINGS, size_weight=0.5))
     synopses = [fit_synopsis(schema, plan, [grown], 24, seed) for seed in range(3)]
     assert fit_synopsis(schema, plan, [rows], 24).sample.level == 24
-    assert len({synopsis.sample.level for synopsis in synopses}) == 1
+    assert {synopsis.sample.level for synopsis in synopses} == {24}
     assert all(len(synopsis.sample.levels) < 15_000 for synopsis in synopses)
     check_synopsis(synopses[0], grown)
 

@@ -45,8 +45,8 @@ class ObservedTable:
                 await self.resumed.wait()
             return result
 
-        def fit_and_count(schema, plan, chunks, level, seed):
-            synopsis = fit_synopsis(schema, plan, chunks, level, seed)
+        def fit_and_count(schema, plan, chunks, level, *arguments):
+            synopsis = fit_synopsis(schema, plan, chunks, level, *arguments)
             self.row_counts["binned"] += synopsis.row_count * bool(plan.structure.structure_id)
             self.row_counts["sampled"] += synopsis.row_count * (level is not None)
             return synopsis

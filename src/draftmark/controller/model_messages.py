@@ -10,7 +10,7 @@ from enum import StrEnum
 import msgspec
 
 from draftmark.catalog.schema import TableSchema
-from draftmark.controller.view import RowRange
+from draftmark.controller.view import PlanFit, RowRange
 from draftmark.model.fitting.learned_controls import Control, LearnedMeasure, add_learned_columns, list_measures
 from draftmark.process.formats import FORMAT_VERSION
 from draftmark.rpc import Empty, Method
@@ -75,6 +75,7 @@ class AddFiles(msgspec.Struct, frozen=True, tag=True):
 
     inputs: tuple[ModelFile, ...]
     is_delta: bool
+    is_inspection: bool = False  # Return the one input itself, with its `plan_fit`. It needs cluster version 4.
 
 
 class SubtractRows(msgspec.Struct, frozen=True, tag=True):
@@ -151,13 +152,14 @@ class BuildResult(msgspec.Struct, frozen=True):
     plan: FileReference | None = None  # For `ModelRecord.plan`. It is one of the request's references.
     key_sketch: bytes = b""  # See `key_limit`.
     time_limits: TimeLimits | None = None  # None without a time column.
-    # Of a BuildWindow: the table has outgrown the streaming plan, or the window's times have left the plan's ranges. An
+    # Of a BuildWindow: the table has outgrown the streaming plan, or the window's rows differ from what it expects. An
     # expired plan costs width, never coverage, so it stays in use until the next one is built.
     is_plan_expired: bool = False
     # Of a BuildPlan. A window should close at `window_row_count` rows. A file of more than `max_window_row_count` rows
     # gets a lower sampling rate, which bounds the nodes' memory, so settled and added windows should stay below that.
     window_row_count: int = 0
     max_window_row_count: int = 0
+    plan_fit: PlanFit = PlanFit.UNKNOWN  # Of a file that is fitted to rows, or inspected.
 
 
 class CountRowsRequest(msgspec.Struct, frozen=True):

@@ -72,6 +72,7 @@ def create_model_record(request: BuildModelRequest, result: BuildResult, kind: M
         key_sketch=result.key_sketch,
         time_limits=result.time_limits,
         max_row_bytes=request.max_bytes and request.max_bytes / request.table_row_count,
+        plan_fit=result.plan_fit,
     )
 
 

@@ -56,6 +56,7 @@ class RowChange:
                 None,
                 model.plan,
                 key_sketch=model.key_sketch,
+                plan_fit=model.plan_fit,
                 time_limits=model.time_limits,
                 base=base,
             )

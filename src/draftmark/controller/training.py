@@ -45,6 +45,7 @@ from draftmark.controller.view import (
 )
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.process.formats import get_active_formats
 from draftmark.storage.model_transfer import SuspectNodes
 
 logger = logging.getLogger(__name__)
@@ -86,7 +87,7 @@ def _describe_job(job: TrainingJob, policy: TrainingPolicy) -> Job:
     if job.kind is JobKind.SETTLED_PLAN:
         return BuildPlan(is_settled=True, window_count=policy.count_settled_windows())
     if job.kind is JobKind.ADD:
-        return AddFiles(files, is_delta)
+        return AddFiles(files, is_delta, job.is_inspection)
     if job.kind is JobKind.SUBTRACT and (base := job.inputs[0].base):
         return SubtractRows(ModelFile(base.file, job.plan), is_delta, base.deletion_count)
     if is_delta or job.plan is None:
@@ -104,6 +105,21 @@ class _RunningJob:
     def create_record(self) -> JobRecord:
         job = self.job
         return JobRecord(self.request.job_id, self.node_id, job.kind, job.rows, job.output_kind, job.plan)
+
+    def create_model(self, result: BuildResult) -> ModelRecord:
+        job = self.job
+        if job.kind in (JobKind.ADD, JobKind.SUBTRACT):
+            result = replace(result, plan_fit=max(model.plan_fit for model in job.inputs))
+        return create_model_record(self.request, result, job.output_kind)
+
+    def apply_inspection(self, table: TableView, result: BuildResult) -> TableView:
+        models = (
+            replace(model, plan_fit=result.plan_fit)
+            if model.file and model.file.digest == result.file.digest
+            else model
+            for model in table.models
+        )
+        return replace(table, models=tuple(models))
 
     def apply_plan(self, table: TableView, result: BuildResult) -> TableView:
         """Return `table` with the plan that the job has made, or has found to be expired."""
@@ -226,9 +242,10 @@ class Trainer:
         for running in finished:
             if result := running.task.result():
                 table = running.apply_plan(table, result)
-                if running.job.inputs:
-                    model = create_model_record(running.request, result, running.job.output_kind)
-                    results.append(table.refresh_plan(model))
+                if running.job.is_inspection:
+                    table = running.apply_inspection(table, result)
+                elif running.job.inputs:
+                    results.append(table.refresh_plan(running.create_model(result)))
         upcoming = []
         for model in (*table.upcoming_models, *results):
             replaced = table.replace_models(model)
@@ -376,7 +393,8 @@ class Trainer:
         retries = self._tables[schema.table_id].retries
         row_limits = {kind: each.get_max_row_count(time.monotonic()) for kind, each in retries.items()}
         can_subtract = retries[JobKind.SUBTRACT].failure_count < 2  # Otherwise the remaining rows are fitted again.
-        return TrainingPolicy(schema, table, cut, max_bytes, row_limits, can_subtract, self._clock.record)
+        can_repair = get_active_formats().messages >= 2
+        return TrainingPolicy(schema, table, cut, max_bytes, row_limits, can_subtract, self._clock.record, can_repair)
 
     def _list_jobs(self) -> list[_RunningJob]:
         return [running for state in self._tables.values() for running in state.jobs]

@@ -8,7 +8,7 @@ from enum import IntEnum
 
 from draftmark.catalog.schema import TableSchema
 from draftmark.controller.clock import ClockRecord
-from draftmark.controller.view import Cut, ModelKind, ModelRecord, PlanRecord, RowRange, TableView, join_ranges
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, PlanFit, PlanRecord, RowRange, TableView, join_ranges
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.storage.model_files import FileReference
 
@@ -28,6 +28,8 @@ WINDOW_ADDITION_LIMITS = ((8, 32 << 20), (200, 256 << 20))
 MIN_ADDITION_GROWTH = 2.5  # Of a sum's rows to those of its largest input. It bounds how often a row is copied.
 MAX_ADDED_FILE_COUNT = 64
 MAX_SEPARATE_PLAN_COUNT = 8  # The windows of older plans are added to each other, although they may lose their bins.
+MAX_SEPARATE_ATYPICAL_COUNT = 16  # Of runs of atypical files. With more, they are added to their neighbors.
+MAX_INSPECTION_COUNT = 4
 OVERSIZE_RATIO = 1.25
 
 Run = tuple[ModelRecord, ...]
@@ -52,6 +54,7 @@ class TrainingJob:
     inputs: Run = ()  # The models that the result replaces. A plan replaces none.
     output_kind: ModelKind = ModelKind.WINDOW
     plan: FileReference | None = None  # The plan to fit the rows with, or the one that a new plan succeeds.
+    is_inspection: bool = False  # Of an ADD job, which then only determines its input's `plan_fit`.
 
     @property
     def priority(self) -> tuple[JobKind, int]:
@@ -73,6 +76,7 @@ class TrainingPolicy:
     max_row_counts: Mapping[JobKind, float] = field(default_factory=dict)  # Of the kinds whose larger jobs failed.
     can_subtract: bool = True
     clock: ClockRecord = field(default_factory=ClockRecord)
+    can_repair: bool = False  # Whether no node has cluster version 3, which inspects no file and builds degraded ones.
 
     def plan_jobs(
         self, running_jobs: Sequence[TrainingJob], kinds: Collection[JobKind], optimize_tick: int = 0
@@ -98,6 +102,7 @@ class TrainingPolicy:
         add_jobs(self.plan_optimize(optimize_tick))
         add_jobs(self._plan_next_plan())
         add_jobs(self._plan_windows(list_free_runs(), tuple(jobs)))
+        add_jobs(self._plan_repairs(list_free_runs(), tuple(jobs)))
         add_jobs(self._plan_additions(list_free_runs()))
         add_jobs(self._plan_shrinking(list_free_runs(), tuple(jobs)))
         return jobs[len(running_jobs) :]
@@ -208,11 +213,38 @@ class TrainingPolicy:
             if is_unplanned and JobKind.PLAN in kinds:
                 continue
             max_row_count = min(plan.max_window_row_count, _SETTINGS.max_window_row_count)
+            if typical := self._list_deltas_before_drift(run):
+                group = self._split_run(typical, JobKind.WINDOW, max_row_count)[0]
+                yield _create_job(JobKind.WINDOW, group, ModelKind.WINDOW, plan.file)
+                continue
             *full_groups, last_group = self._split_run(run, JobKind.WINDOW, max_row_count)
             # Much of a job's time is independent of its rows, so one job for all that have waited catches up.
             is_due = not full_groups and self._is_window_due(last_group, plan, job_count)
             for group in [last_group] if is_due else full_groups:
                 yield _create_job(JobKind.WINDOW, group, ModelKind.WINDOW, plan.file)
+
+    def _list_deltas_before_drift(self, deltas: Run) -> Run:
+        """Return the first of `deltas` if they need a window of their own, which later, atypical rows cannot widen."""
+        typical = tuple(itertools.takewhile(lambda model: not model.is_atypical, deltas))
+        if len(typical) == len(deltas) or _count_rows(typical) <= MAX_EXACT_ROW_COUNT:
+            return ()
+        index = self.table.models.index(deltas[0])
+        return () if index and self.table.models[index - 1].is_atypical else typical
+
+    def _plan_repairs(self, runs: list[Run], jobs: Sequence[TrainingJob]) -> Iterator[TrainingJob]:
+        """Inspect the windows of cluster version 3, and refit one degraded window at a time. Each stays in use."""
+        windows = [
+            model
+            for model in itertools.chain(*runs)
+            if model.plan_fit >= PlanFit.DEGRADED and model.kind is not ModelKind.DELTA and model.plan
+            if self.can_repair and self.table.row_count > MAX_EXACT_ROW_COUNT and not self.table.successor
+        ]
+        unknown = [model for model in reversed(windows) if model.plan_fit is PlanFit.UNKNOWN]
+        for model in unknown[: max(MAX_INSPECTION_COUNT - sum(job.is_inspection for job in jobs), 0)]:
+            yield TrainingJob(JobKind.ADD, model.rows, (model,), model.kind, is_inspection=True)
+        degraded = [model for model in windows if model.plan_fit is PlanFit.DEGRADED]
+        if degraded and all(job.kind is not JobKind.OPTIMIZE for job in jobs):
+            yield _create_job(JobKind.OPTIMIZE, (degraded[-1],), degraded[-1].kind, degraded[-1].plan)
 
     def _is_window_due(self, deltas: Run, plan: PlanRecord, job_count: int) -> bool:
         rows = join_ranges(deltas)
@@ -229,10 +261,12 @@ class TrainingPolicy:
     def _plan_additions(self, runs: list[Run]) -> Iterator[TrainingJob]:
         digests = dict.fromkeys(model.plan.digest for model in reversed(self.table.models) if model.plan)
         separate_digests = list(digests)[:MAX_SEPARATE_PLAN_COUNT]
+        atypical_count = len(self._find_runs(lambda model: model.is_atypical))
 
         def get_group(model: ModelRecord) -> Hashable:
             digest = model.plan and model.plan.digest
-            return model.kind is ModelKind.DELTA, digest if digest in separate_digests else digest is None
+            is_separate = model.is_atypical and atypical_count <= MAX_SEPARATE_ATYPICAL_COUNT
+            return model.kind is ModelKind.DELTA, is_separate, digest if digest in separate_digests else digest is None
 
         for run in (tuple(models) for each in runs for _, models in itertools.groupby(each, get_group)):
             limits = DELTA_ADDITION_LIMITS if run[0].kind is ModelKind.DELTA else WINDOW_ADDITION_LIMITS

@@ -88,6 +88,15 @@ class ModelKind(IntEnum):
     SETTLED = 2
 
 
+class PlanFit(IntEnum):
+    """How a file's rows compare with what its plan expects. See `model.fitting.drift`."""
+
+    TYPICAL = 0
+    ATYPICAL = 1  # Its limits, columns or buckets are worse than planned, and would spread to any sum that has it.
+    DEGRADED = 2  # Likewise, but fitting its rows again gives a better file.
+    UNKNOWN = 3  # Cluster version 3 has built it, or a part of it.
+
+
 class SubtractionBase(msgspec.Struct, frozen=True, array_like=True):
     """The file of a model's rows after only the first `deletion_count` deletions."""
 
@@ -107,6 +116,11 @@ class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
     time_limits: tuple[int, int] | None = None  # Inclusive limits of the time column's stored values, if known.
     max_row_bytes: float | None = None  # The bytes per row that the model budget allowed when `file` was built.
     base: SubtractionBase | None = None  # Only in a successor, since the shards purge the rows of served deletions.
+    plan_fit: PlanFit = PlanFit.UNKNOWN  # Cluster version 3 ignores it.
+
+    @property
+    def is_atypical(self) -> bool:
+        return self.plan_fit in (PlanFit.ATYPICAL, PlanFit.DEGRADED)
 
     @property
     def needs_rebuild(self) -> bool:
@@ -128,7 +142,7 @@ class PlanRecord(msgspec.Struct, frozen=True):
     window_row_count: int  # A window closes at this size.
     max_window_row_count: int
     deletion_count: int = 0  # The plan's dictionaries can have the values of later deletions.
-    is_expired: bool = False  # The event times of a window have left the plan's ranges.
+    is_expired: bool = False  # The event times, sizes or texts of a window have left what the plan expects.
 
 
 class JobRecord(msgspec.Struct, frozen=True, array_like=True):

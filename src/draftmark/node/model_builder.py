@@ -27,15 +27,17 @@ from draftmark.controller.model_messages import (
     TrainingQueue,
 )
 from draftmark.controller.remote_tasks import OutputReceiver
+from draftmark.controller.view import PlanFit
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.fitting import files, pilots
+from draftmark.model.fitting import drift, files, pilots
 from draftmark.model.fitting.consistency import InconsistentPartsError
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.learned_controls import list_set_columns
-from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_synopsis, scale_settings
+from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_grids, reduce_sample, scale_settings
 from draftmark.model.fitting.merging import attach_sample, merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
+from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.reports import ReportFormat, add_reports
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.node.delta_fetcher import DeltaFetcher
@@ -82,14 +84,29 @@ def _verify_row_count(request: BuildModelRequest, synopsis: Synopsis | None) -> 
     return synopsis
 
 
-def _describe_file(request: BuildModelRequest, shared: SharedPlan, synopsis: Synopsis) -> BuildResult:
+def _assess_fit(synopsis: Synopsis, plan: Plan, limits: FileLimits, is_delta: bool) -> PlanFit:
+    if drift.is_thinned(synopsis, limits):
+        return PlanFit.DEGRADED
+    is_atypical = drift.has_divided_sizes(synopsis, plan) or drift.has_lost_columns(synopsis, plan)
+    is_atypical = is_atypical or (not is_delta and drift.has_scattered_times(synopsis, plan, limits))
+    return PlanFit.ATYPICAL if is_atypical else PlanFit.TYPICAL
+
+
+def _describe_file(
+    request: BuildModelRequest, shared: SharedPlan, limits: FileLimits, synopsis: Synopsis
+) -> BuildResult:
     job = request.job
     assert not isinstance(job, BuildPlan)
-    is_plan_expired = isinstance(job, BuildWindow) and files.has_plan_expired(
-        shared, request.table_row_count, synopsis, SETTINGS
+    is_plan_expired = isinstance(job, BuildWindow) and (
+        files.has_plan_expired(shared, request.table_row_count, synopsis, SETTINGS)
+        or (
+            all(each.plan and each.plan.digest == job.plan.digest for each in job.deltas)
+            and drift.needs_new_plan(synopsis, shared.plan, limits)
+        )
     )
     key_sketch, time_limits = sketch_keys(files.list_keys(synopsis)), files.find_time_limits(synopsis)
-    return BuildResult(_NO_FILE, _get_result_plan(job), key_sketch, time_limits, is_plan_expired)
+    plan_fit = _assess_fit(synopsis, shared.plan, limits, _is_delta(job))
+    return BuildResult(_NO_FILE, _get_result_plan(job), key_sketch, time_limits, is_plan_expired, plan_fit=plan_fit)
 
 
 def _finish_file(
@@ -97,9 +114,10 @@ def _finish_file(
 ) -> Built:
     """Verify the row count of `synopsis`, and encode it within `limits`."""
     assert not isinstance(request.job, BuildPlan)
-    synopsis = reduce_synopsis(_verify_row_count(request, synopsis), limits, SETTINGS)
-    content = files.encode_file(synopsis, shared, _is_delta(request.job), seed, SETTINGS)
-    return content, _describe_file(request, shared, synopsis)
+    synopsis = reduce_sample(_verify_row_count(request, synopsis), limits, seed)
+    result = _describe_file(request, shared, limits, synopsis)
+    synopsis = reduce_grids(synopsis, limits, SETTINGS)
+    return files.encode_file(synopsis, shared, _is_delta(request.job), seed, SETTINGS), result
 
 
 class ModelBuilder:
@@ -145,6 +163,8 @@ class ModelBuilder:
         shared = await self._plans.load_plan(request.fitted_schema, _get_result_plan(job))
         sizes = request.row_count, request.table_row_count, request.max_bytes
         limits = choose_file_limits(request.fitted_schema, shared, *sizes, SETTINGS)
+        if isinstance(job, AddFiles) and job.is_inspection:
+            return await self._inspect_file(request, job.inputs[0], limits)
         if isinstance(job, AddFiles):
             return await self._assemble_file(request, job.inputs, b"", limits)
         try:
@@ -156,7 +176,7 @@ class ModelBuilder:
             logger.info("fitting %d rows of table %s again: %s", request.row_count, request.schema.name, error)
         if isinstance(job, BuildDelta):
             return await self._store_result(await self._build_delta(request, job, shared, limits))
-        task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits.level))
+        task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits))
         add_all = await self._collect_reports(request, shared, task)
         finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
         return await self._store_result(await self._compute(request, lambda: finish(add_all())))
@@ -168,7 +188,7 @@ class ModelBuilder:
 
         So does one that would be slow, such as the first after a failover.
         """
-        started_at_s, report_format = time.monotonic(), self._create_format(True, limits.level)
+        started_at_s, report_format = time.monotonic(), self._create_format(True, limits)
         is_oversized = request.row_count * len(request.schema.columns) > _MAX_DETAILED_VALUE_COUNT
         if is_oversized or (request.is_large and started_at_s < self._reduces_deltas_until_s):
             report_format = msgspec.structs.replace(report_format, host_count=SETTINGS.max_full_host_count + 1)
@@ -185,9 +205,10 @@ class ModelBuilder:
         def build_file() -> Built:
             synopses = (synopsis or EncodedFile(content, shared).decode_synopsis() for content, synopsis in reports)
             if len(reports) == 1:  # It is lossless, and has the format of a file.
-                return reports[0][0], _describe_file(request, shared, _verify_row_count(request, *synopses))
+                return reports[0][0], _describe_file(request, shared, limits, _verify_row_count(request, *synopses))
             set_plans = report_format.derive_plan(shared, SETTINGS).stratum_sets
-            return _finish_file(request, shared, limits, 0, merge_synopses(synopses, set_plans) if reports else None)
+            total = merge_synopses(synopses, set_plans) if reports else None
+            return _finish_file(request, shared, limits, secrets.randbits(64), total)
 
         built = await self._compute(request, build_file)
         timer.log_stages("file", rows=request.row_count, bytes=len(built[0]))
@@ -201,8 +222,24 @@ class ModelBuilder:
     async def _store_result(self, built: Built) -> BuildResult:
         return msgspec.structs.replace(built[1], file=await self._distributor.store_file(built[0]))
 
-    def _create_format(self, is_delta: bool, level: int | None = None, is_lossless: bool = False) -> ReportFormat:
-        return ReportFormat(is_delta, self._context.topology.count_hosts(), level, is_lossless)
+    def _create_format(
+        self, is_delta: bool, limits: FileLimits | None = None, is_lossless: bool = False
+    ) -> ReportFormat:
+        """Without `limits`, the reports have no sample."""
+        report_format = ReportFormat(is_delta, self._context.topology.count_hosts(), is_lossless=is_lossless)
+        if limits is None:
+            return report_format
+        return msgspec.structs.replace(report_format, level=limits.level, max_excess=limits.max_excess)
+
+    async def _inspect_file(self, request: BuildModelRequest, window: ModelFile, limits: FileLimits) -> BuildResult:
+        (encoded,) = await self._download_files(request, [window])
+
+        def assess_file() -> PlanFit:
+            if drift.exceeds_limits(synopsis := encoded.decode_synopsis(), limits):
+                return PlanFit.DEGRADED
+            return _assess_fit(synopsis, encoded.shared.plan, limits, False)
+
+        return BuildResult(window.file, window.plan, plan_fit=await self._compute(request, assess_file))
 
     async def _collect_reports(
         self, request: BuildModelRequest, shared: SharedPlan, task: FitTask

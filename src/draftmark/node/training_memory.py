@@ -10,7 +10,8 @@ from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import compute_default_key_limit
 from draftmark.controller.model_messages import BuildModelRequest, BuildPlan, BuildWindow
 from draftmark.coordinator.context import ProcessContext
-from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, MAX_SAMPLE_VALUE_COUNT
+from draftmark.model.fitting.grid_limits import MAX_GRID_VALUE_COUNT
+from draftmark.model.fitting.limits import MAX_SAMPLE_VALUE_COUNT
 from draftmark.process.heap import trim_heap
 
 MEMORY_BYTES_PER_KEY = 512

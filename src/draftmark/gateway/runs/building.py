@@ -1,10 +1,12 @@
 """Builds a run's file from the contents of its model files. No I/O."""
 
 import functools
+import math
 from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from draftmark.gateway.runs.run_files import RunInfo, append_trailer
@@ -12,12 +14,14 @@ from draftmark.model.coding.synopsis_format import decode_synopsis
 from draftmark.model.container import list_file_parts
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.model.fitting.coarsening import coarsen_grids, thin_sample
+from draftmark.model.fitting.dictionary_limits import limit_dictionaries
 from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.policy import choose_settled_budget
 from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.fitting.size_limits import limit_sample
 from draftmark.model.synopsis.parts import Synopsis
-from draftmark.model.synopsis.priorities import MAX_LEVEL
+from draftmark.model.synopsis.priorities import LEVELS_PER_OCTAVE, MAX_LEVEL
 from draftmark.storage.model_files import Buffer
 
 _SETTINGS = FittingSettings()
@@ -26,6 +30,7 @@ _STORED_VALUE_BYTES = 10  # Of a grid's value, with its share of the prefix sums
 _GRID_SHARE = 0.3  # Of a run that needs reducing.
 _MIN_VALUE_COUNT = 100_000
 _MAX_LAYOUT_COUNT = 3
+_MAX_EXTRA_OCTAVE_COUNT = 2  # Beyond the thinning that would fit a sample without rows of probability 1.
 
 _decode_cached_plan = functools.lru_cache(4)(decode_plan)
 
@@ -65,11 +70,16 @@ class _RunBuilder:
         self._request, self._contents = request, contents
         self._is_reduced, self._point_bytes = False, 0.0
 
-    def _thin_sample(self, synopsis: Synopsis, level: int) -> Synopsis:
-        if level <= synopsis.sample.level:
+    def _thin_sample(self, synopsis: Synopsis, level_counts: np.ndarray, max_row_count: float) -> Synopsis:
+        """`level_counts` may include other files. Huge values stay sampled at any level, so their sizes are divided."""
+        max_row_count = max(max_row_count, _SETTINGS.exact_row_count)
+        if (level := _choose_level(level_counts, max_row_count)) <= synopsis.sample.level:
             return synopsis
         self._is_reduced = True
-        return thin_sample(synopsis, level)
+        octave_count = math.ceil(math.log2(level_counts.sum() / max_row_count)) + _MAX_EXTRA_OCTAVE_COUNT
+        synopsis = thin_sample(synopsis, min(level, synopsis.sample.level + LEVELS_PER_OCTAVE * octave_count))
+        seed = xxhash.xxh3_64_intdigest(f"{self._request.info.digests} {level_counts.sum()}".encode())
+        return limit_sample(synopsis, max_row_count, seed)
 
     def _decode_files(self) -> Iterator[Synopsis]:
         """Yield the newest first, whose codes the sum gets. Thinning here bounds the memory of the sum."""
@@ -81,7 +91,7 @@ class _RunBuilder:
             self._point_bytes += min(len(synopsis.sample.levels) * row_bytes, len(data))
             level_counts += _count_levels(synopsis)
             max_row_count = self._request.info.max_bytes / _estimate_row_bytes(synopsis)
-            yield self._thin_sample(synopsis, _choose_level(level_counts, max_row_count))
+            yield limit_dictionaries(self._thin_sample(synopsis, level_counts, max_row_count))
 
     def _add_files(self) -> Synopsis:
         plan_indices = self._request.plan_indices
@@ -98,7 +108,7 @@ class _RunBuilder:
         if value_count > (max_value_count := max(grid_bytes / _STORED_VALUE_BYTES, _MIN_VALUE_COUNT)):
             synopsis, self._is_reduced = coarsen_grids(synopsis, max_value_count, _SETTINGS), True
         sample_bytes = max_bytes - min(_STORED_VALUE_BYTES * _count_values(synopsis), grid_bytes)
-        return self._thin_sample(synopsis, _choose_level(_count_levels(synopsis), sample_bytes / row_bytes))
+        return self._thin_sample(synopsis, _count_levels(synopsis), sample_bytes / row_bytes)
 
     def build_file(self) -> list[Buffer]:
         """Each stratum keeps one entry, and a sample may keep `exact_row_count` rows, whatever `max_bytes` is."""

@@ -28,6 +28,7 @@ _MIN_TICK_PARALLEL_COST_S = 0.5  # Of the new files of a table that is being ser
 _MAX_STAND_IN_DELAY_S = 2.0
 _MAX_SPAN_COUNT = 6  # Above it, a table's runs are merged even if the sum must be thinned.
 _MAX_FAMILY_COUNTS = {True: 2, False: FittingSettings().max_live_plan_count}  # Of deltas, and of windows.
+_ATYPICAL_FAMILY_COUNT = 2  # So many more if a window is atypical, which divides one family into three.
 # Multiples of a run's cost: it is split that long before its first file expires, and is built only twice as early.
 _SPLIT_LEAD_FACTOR, _MERGE_LEAD_FACTOR = 3, 6
 _MIN_EXPIRY_LEAD_S, _MIN_PREPARED_COST_S = 5.0, 0.3
@@ -67,10 +68,17 @@ def divide_budget(demands: Sequence[float], budget_bytes: float) -> list[float]:
 
 
 def _label_families(records: Sequence[ModelRecord]) -> list[int]:
-    """Label the files that may be added. Those of two plans lose resolution, so only the smallest get one label."""
-    keys = [(record.kind is ModelKind.DELTA, record.plan and record.plan.digest) for record in records]
+    """Label the files that may be added. Those of two plans lose resolution, so only the smallest get one label.
+
+    An atypical window would widen the intervals of typical ones, so it counts as another plan.
+    """
+    keys = [
+        (is_delta := each.kind is ModelKind.DELTA, each.plan and each.plan.digest, each.is_atypical and not is_delta)
+        for each in records
+    ]
     families = [list(indices) for _, indices in itertools.groupby(range(len(records)), keys.__getitem__)]
     for is_delta, max_count in _MAX_FAMILY_COUNTS.items():
+        max_count += _ATYPICAL_FAMILY_COUNT * (not is_delta and any(key[2] for key in keys))
         while len(own := [i for i, family in enumerate(families) if keys[family[0]][0] == is_delta]) > max_count:
             if not (firsts := [first for first, second in itertools.pairwise(own[:-1]) if second == first + 1]):
                 break

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting import kernels
 from draftmark.model.fitting.columns import Dictionary, get_dtype, get_value_type, is_category
+from draftmark.model.fitting.dictionary_limits import MAX_PAIR_COUNT, compact_dictionary, find_oversized_column
 from draftmark.model.fitting.grids import MeasureMapping
 from draftmark.model.fitting.plan import Resolution, SetPlan, get_resolution
 from draftmark.model.fitting.sampling import concatenate_samples
@@ -159,7 +160,7 @@ class SynopsisBuilder:
         dictionaries = {name: dictionary.values for name, dictionary in self.dictionaries.items()}
         for name in dictionaries:
             if (name,) not in self.sets:
-                dictionaries[name] = self._compact_dictionary(name, sample.columns)
+                dictionaries[name] = compact_dictionary(name, dictionaries[name], self.structure, sample.columns)
         sets = tuple(builder.build_set() for builder in self.sets.values())
         summaries = {name: summary.build_summary() for name, summary in self.summaries.items()}
         parts = self.structure, dictionaries, self.moments, sets, summaries, sample
@@ -167,11 +168,8 @@ class SynopsisBuilder:
         optional_parts = self.has_attained_extremes, self._sketches.build_sets(), attained_sets
         return Synopsis(self.schema, self.row_count, *parts, *optional_parts)
 
-    def _compact_dictionary(self, name: str, sample_columns: dict[str, pa.Array]) -> pa.Array:
-        """Return the values that the structure or the sample uses, and renumber `sample_columns[name]`."""
-        values = self.dictionaries[name].values
-        is_used = np.arange(len(values)) < (self.edges[name][-1] if name in self.edges else 1)
-        if name in sample_columns:
-            is_used[codes := sample_columns[name].to_numpy()] = True
-            sample_columns[name] = pa.array((np.cumsum(is_used, dtype=np.int32) - 1)[codes])
-        return values.filter(is_used)
+    def is_oversized(self) -> bool:
+        """Return whether `limit_dictionaries` may change the result."""
+        dictionaries = {name: dictionary.values for name, dictionary in self.dictionaries.items()}
+        name = find_oversized_column(self.schema, dictionaries, self.sets, self.samples[-1].columns)
+        return name is not None or any(len(c) == 2 and s.count_strata() > MAX_PAIR_COUNT for c, s in self.sets.items())

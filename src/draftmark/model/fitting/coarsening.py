@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from draftmark.model.fitting.dictionary_limits import compact_dictionaries
 from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.plan import Resolution, get_resolution
 from draftmark.model.fitting.resolutions import Budget, ResolutionLadder, count_strata
@@ -13,7 +14,8 @@ from draftmark.model.synopsis.parts import Synopsis
 
 def thin_sample(synopsis: Synopsis, level: int) -> Synopsis:
     """`level` must not depend on the sample's random draw, and so not on its size."""
-    return replace(synopsis, sample=filter_sample(synopsis.sample, level))
+    thinned = replace(synopsis, sample=filter_sample(synopsis.sample, level))
+    return compact_dictionaries(thinned) if len(thinned.sample.levels) < len(synopsis.sample.levels) else thinned
 
 
 def coarsen_grids(synopsis: Synopsis, value_count: float, settings: FittingSettings) -> Synopsis:

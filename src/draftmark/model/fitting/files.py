@@ -14,11 +14,12 @@ from draftmark.model.coding.synopsis_format import LOSSLESS, decode_synopsis
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.coarsening import thin_sample
 from draftmark.model.fitting.folding import fit_synopsis
-from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, FileLimits, count_reducible_values, reduce_synopsis
+from draftmark.model.fitting.grid_limits import MAX_GRID_VALUE_COUNT
+from draftmark.model.fitting.limits import FileLimits, count_reducible_values, reduce_synopsis
 from draftmark.model.fitting.merging import attach_sample, merge_synopses, subtract_synopsis
 from draftmark.model.fitting.messages import SharedPlan
 from draftmark.model.fitting.plan import Plan
-from draftmark.model.fitting.reports import encode_under_plan
+from draftmark.model.fitting.reports import add_new_sets, encode_under_plan
 from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.synopsis.parts import NULL_CODE, StratumSet, Synopsis
@@ -41,6 +42,7 @@ def _widen_synopsis(synopsis: Synopsis, schema: TableSchema, plan: Plan) -> Syno
     """Give `synopsis`, which was fitted under `plan`, the columns that `schema` has gained since, as NULLs."""
     if len(synopsis.schema.columns) >= len(schema.columns):
         return synopsis
+    plan = add_new_sets(plan, schema, len(synopsis.schema.columns), FittingSettings())
     return merge_synopses([synopsis, fit_synopsis(schema, plan, [], level=0)], plan.stratum_sets)
 
 

@@ -10,6 +10,8 @@ from draftmark.catalog.schema import TableSchema
 from draftmark.model.fitting.builder import SynopsisBuilder
 from draftmark.model.fitting.columns import Dictionary
 from draftmark.model.fitting.consistency import verify_counts, verify_sample, verify_summaries
+from draftmark.model.fitting.dictionary_limits import limit_dictionaries
+from draftmark.model.fitting.grid_limits import GridLimiter
 from draftmark.model.fitting.plan import NO_STRUCTURE, Resolution, SetPlan
 from draftmark.model.fitting.sampling import clear_sample, filter_sample
 from draftmark.model.fitting.sketches import subtract_sketches
@@ -24,24 +26,31 @@ _MAX_ADDITION_ERROR = 1e80  # Its square, times any row count, is finite.
 _Layout = tuple[TableSchema, Structure, tuple[Moment, ...], tuple[tuple[str, ...], ...]]
 
 
-def merge_synopses(synopses: Iterable[Synopsis], set_plans: tuple[SetPlan, ...] = ()) -> Synopsis:
+def merge_synopses(
+    synopses: Iterable[Synopsis], set_plans: tuple[SetPlan, ...] = (), limits_grids: bool = False
+) -> Synopsis:
     """Return the synopsis of the disjoint rows of one or more `synopses`, which are read one at a time.
 
     The strata that `set_plans` list, in the codes of the first synopsis, get at most their planned resolution. They
-    also keep their order, which `coding` compresses best.
+    also keep their order, which `coding` compresses best. With `limits_grids`, their buckets may be wider than planned.
+    The result is within the limits of `limit_dictionaries`.
     """
-    builder = None
-    for synopsis in synopses:
-        layout = _get_layout(synopsis)
+    builder, grid_limiter = None, GridLimiter(set_plans if limits_grids else ())
+    for synopsis in map(limit_dictionaries, synopses):
+        layout, is_widened = _get_layout(synopsis), False
+        for totals in (tier.totals for tier in synopsis.stratum_sets[0].tiers):
+            if grid_limiter.add_buckets(totals.starts, totals.ends, synopsis.structure, len(synopsis.moments)):
+                set_plans, is_widened = grid_limiter.set_plans, True
         if builder is None:
             builder = _create_builder(layout, synopsis.dictionaries, set_plans)
         else:
             old_layout = builder.schema, builder.structure, builder.moments, tuple(builder.sets)
-            if (layout := _intersect_layouts(old_layout, layout)) != old_layout:
-                partial = builder.build_synopsis()
-                builder = _create_builder(layout, partial.dictionaries, set_plans)
-                builder.add_synopsis(partial)
+            if (layout := _intersect_layouts(old_layout, layout)) != old_layout or is_widened:
+                builder = _copy_to_builder(builder.build_synopsis(), layout, set_plans)
         builder.add_synopsis(synopsis)
+        if builder.is_oversized():
+            synopsis = limit_dictionaries(builder.build_synopsis())
+            builder = _copy_to_builder(synopsis, _get_layout(synopsis), set_plans)
     if builder is None:
         raise ValueError("synopses must not be empty")
     return builder.build_synopsis()
@@ -58,6 +67,12 @@ def _create_builder(
     planned = {each.columns: each for each in set_plans}
     sets = tuple(planned.get(columns, SetPlan(columns, (), Resolution())) for columns in set_columns)
     return SynopsisBuilder(schema, structure, dictionaries, moments, sets)
+
+
+def _copy_to_builder(synopsis: Synopsis, layout: _Layout, set_plans: tuple[SetPlan, ...]) -> SynopsisBuilder:
+    builder = _create_builder(layout, synopsis.dictionaries, set_plans)
+    builder.add_synopsis(synopsis)
+    return builder
 
 
 def _intersect_layouts(first: _Layout, second: _Layout) -> _Layout:
@@ -166,9 +181,7 @@ def _limit_addition_error(sample: Sample, name: str) -> float:
 def _drop_measures(synopsis: Synopsis, names: set[str]) -> Synopsis:
     schema, structure, moments, sets = _get_layout(synopsis)
     moments = tuple(moment for moment in moments if moment.column not in names)
-    builder = _create_builder((schema, structure, moments, sets), synopsis.dictionaries, ())
-    builder.add_synopsis(synopsis)
-    return builder.build_synopsis()
+    return _copy_to_builder(synopsis, (schema, structure, moments, sets), ()).build_synopsis()
 
 
 def _add_noise(stratum_set: StratumSet, variances: np.ndarray, removed_index: int) -> StratumSet:

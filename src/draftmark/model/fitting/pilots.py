@@ -13,7 +13,8 @@ from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.reference import create_reference
 from draftmark.model.fitting import policy
 from draftmark.model.fitting.folding import fit_synopsis
-from draftmark.model.fitting.limits import MAX_GRID_VALUE_COUNT, compute_max_row_count
+from draftmark.model.fitting.grid_limits import MAX_GRID_VALUE_COUNT
+from draftmark.model.fitting.limits import compute_max_row_count
 from draftmark.model.fitting.messages import SharedPlan, encode_plan
 from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.planning import choose_pilot_rate, create_counting_plan, draw_pilot

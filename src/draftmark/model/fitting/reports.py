@@ -19,6 +19,7 @@ from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.planning import create_counting_plan, create_delta_plan
 from draftmark.model.fitting.policy import choose_precision
 from draftmark.model.fitting.settings import FittingSettings
+from draftmark.model.fitting.size_limits import SampleExcess
 from draftmark.model.synopsis.parts import Synopsis
 
 _INITIAL_SAMPLED_ROW_SHARE = 0.2  # The expected encoded size of a sampled row, relative to its raw bytes.
@@ -33,6 +34,7 @@ class ReportFormat(msgspec.Struct, frozen=True):
     host_count: int  # With many hosts, reports have less detail.
     level: int | None = None  # Of the sample. With None, none is drawn.
     is_lossless: bool = False  # A delta always is.
+    max_excess: SampleExcess = SampleExcess()  # Of all reports together.
 
     def derive_plan(self, shared: SharedPlan, settings: FittingSettings) -> Plan:
         if not self.is_delta:
@@ -54,11 +56,20 @@ def create_initial_plan(schema: TableSchema, settings: FittingSettings) -> Share
     return SharedPlan(create_delta_plan(plan, 1, settings), None, sampled_row_bytes)
 
 
-def _add_new_measures(plan: Plan, schema: TableSchema, shared: SharedPlan, settings: FittingSettings) -> Plan:
-    """Sum the columns that `schema` has gained since `shared` was made. They do not affect the sample's draw."""
+def add_new_sets(plan: Plan, schema: TableSchema, old_column_count: int, settings: FittingSettings) -> Plan:
+    """Give a stratum set to each text among the columns of `schema` after the first `old_column_count`."""
+    added, planned = {(column.name,) for column in schema.columns[old_column_count:]}, plan.stratum_sets
+    added -= {each.columns for each in planned}
+    sets = [each for each in create_initial_plan(schema, settings).plan.stratum_sets if each.columns in added]
+    return replace(plan, stratum_sets=(*planned, *sets))
+
+
+def _add_new_columns(plan: Plan, schema: TableSchema, shared: SharedPlan, settings: FittingSettings) -> Plan:
+    """Sum or list the columns that `schema` has gained since `shared` was made. They do not affect the draw."""
     columns = schema.columns[len(shared.reference.header.schema.columns) :] if shared.reference else ()
     if not columns:
         return plan
+    plan = add_new_sets(plan, schema, len(schema.columns) - len(columns), settings)
     added, factors = {column.name for column in columns}, plan.size_function.factors
     moments = create_initial_plan(schema, settings).plan.moments
     sums = [each for each in moments if each.kind == "sum" and each.column in added]
@@ -77,8 +88,9 @@ def fit_report(
     settings: FittingSettings,
 ) -> bytes:
     """`seed`, in [0, 2 ** 64), decides the sample and the dither. It must be drawn anew for every call."""
-    plan = _add_new_measures(report_format.derive_plan(shared, settings), schema, shared, settings)
-    synopsis = fit_synopsis(schema, plan, chunks, report_format.level, seed)
+    plan = _add_new_columns(report_format.derive_plan(shared, settings), schema, shared, settings)
+    max_excess = report_format.max_excess.divide_rows(report_format.host_count)
+    synopsis = fit_synopsis(schema, plan, chunks, report_format.level, seed, max_excess)
     is_lossless = report_format.is_delta or report_format.is_lossless
     precision = LOSSLESS if is_lossless else choose_precision(report_format.host_count, settings)
     return encode_under_plan(synopsis, shared, precision, seed)
@@ -103,4 +115,4 @@ def add_reports(
 ) -> Synopsis:
     """Return the sum of `total` and `reports`, of which one at a time is decoded."""
     synopses = chain([total] if total else [], (decode_synopsis(data, shared.reference) for data in reports))
-    return merge_synopses(synopses, report_format.derive_plan(shared, settings).stratum_sets)
+    return merge_synopses(synopses, report_format.derive_plan(shared, settings).stratum_sets, limits_grids=True)

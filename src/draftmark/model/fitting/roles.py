@@ -11,9 +11,9 @@ from draftmark.catalog.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.catalog.storage_types import StorageType
 from draftmark.model.fitting.bins import MAX_SMALL_DOMAIN
 from draftmark.model.fitting.columns import Dictionary, get_value_type, is_category, read_numbers
+from draftmark.model.fitting.dictionary_limits import MAX_DICTIONARY_BYTES, MAX_MEAN_TEXT_BYTES
 from draftmark.model.fitting.settings import FittingSettings
 
-_MAX_MEAN_TEXT_BYTES = 64
 _MAX_TIME_CORRELATION = 0.9
 
 
@@ -42,9 +42,10 @@ def choose_roles(
                 binned.append(name)
             if name in schema.group_columns:
                 continue
-            if value_count <= settings.max_category_value_count:
+            mean_bytes = dictionary.values.nbytes / len(dictionary.values)
+            if value_count <= min(settings.max_category_value_count, MAX_DICTIONARY_BYTES / max(mean_bytes, 1)):
                 stratified.append(name)
-            elif dictionary.values.nbytes > _MAX_MEAN_TEXT_BYTES * len(dictionary.values):
+            elif mean_bytes > MAX_MEAN_TEXT_BYTES:
                 omitted.append(name)
         elif name.startswith(LEARNED_NAME_PREFIX):
             measures.append(name)

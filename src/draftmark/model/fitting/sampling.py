@@ -11,7 +11,11 @@ from draftmark.model.synopsis.parts import Sample
 from draftmark.model.synopsis.priorities import CODE_SHIFT, FRACTIONS, MAX_LEVEL, ONE_BITS
 
 # The inclusion probability by [level, size code].
-_PROBABILITIES = np.minimum(1, FRACTIONS[:, None] / FRACTIONS)
+PROBABILITIES = np.minimum(1, FRACTIONS[:, None] / FRACTIONS)
+# A plan budgets at most this multiple of a level's lowest probability. Otherwise, at a low sampling rate, a few huge
+# values in its pilot would take the whole sample. `size_limits` bounds what such rows add.
+_MAX_MEAN_SIZE = 16
+_MAX_RATES = _MAX_MEAN_SIZE * FRACTIONS
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
 _MAX_FACTOR_SCALE, _BISECTION_COUNT = 1.6, 6
 _MIN_MEAN_MAGNITUDE = 1e-300  # Its reciprocal, times any scale, is finite.
@@ -52,13 +56,19 @@ def calibrate_sizes(function: SizeFunction, measures: np.ndarray, rate: float) -
 
 
 def compute_expected_count(code_counts: np.ndarray, level: int) -> float:
-    """Return the expected number of sampled rows, given the number of rows with each size code."""
-    return float(_PROBABILITIES[level] @ code_counts)
+    """Return the planned number of sampled rows, given the number of rows with each size code."""
+    return float(min(PROBABILITIES[level] @ code_counts, _MAX_RATES[level] * code_counts.sum()))
+
+
+def are_sizes_budgeted(code_counts: np.ndarray, level: int) -> bool:
+    """Return whether `compute_expected_count` allows for the rows' full sizes."""
+    return bool(PROBABILITIES[level] @ code_counts <= _MAX_RATES[level] * code_counts.sum())
 
 
 def choose_level(code_counts: np.ndarray, max_expected_count: float) -> int:
     """Return the lowest level at which at most `max_expected_count` rows are expected in the sample."""
-    return min(int(np.sum(_PROBABILITIES @ code_counts > max_expected_count * (1 + 1e-9))), MAX_LEVEL)
+    expected_counts = np.minimum(PROBABILITIES @ code_counts, _MAX_RATES * code_counts.sum())
+    return min(int(np.sum(expected_counts > max_expected_count * (1 + 1e-9))), MAX_LEVEL)
 
 
 def filter_sample(sample: Sample, level: int, is_kept: np.ndarray | bool = True) -> Sample:

@@ -1,0 +1,82 @@
+"""Bounds the dictionaries and pairs of any synopsis. `controller.key_limit` bounds the values of group columns."""
+
+from collections.abc import Collection, Mapping
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.catalog.schema import TableSchema
+from draftmark.model.synopsis.parts import Synopsis
+from draftmark.model.synopsis.structure import Structure
+
+MAX_DICTIONARY_BYTES = 32 << 20  # Of a column with a stratum set, or with long texts.
+MAX_MEAN_TEXT_BYTES = 64  # Shorter texts stay in a sample, whose rows bound their bytes.
+# Several times the limits of a report, since the values of a plan's rows may grow with them.
+MAX_LISTED_VALUE_COUNT = 1 << 19
+MAX_PAIR_COUNT = 2_000_000
+_MAX_TOTAL_BYTES = 4 * MAX_DICTIONARY_BYTES  # Of all columns with a stratum set or long texts.
+
+
+def compact_dictionary(
+    name: str, values: pa.Array, structure: Structure, sample_columns: dict[str, pa.Array]
+) -> pa.Array:
+    """Return the `values` that `structure` or the sample uses, and renumber `sample_columns[name]`."""
+    binned_count = next((each.edges[-1] for each in structure.columns if each.column == name), 1)
+    is_used = np.arange(len(values)) < binned_count
+    if name in sample_columns:
+        is_used[codes := sample_columns[name].to_numpy()] = True
+        sample_columns[name] = pa.array((np.cumsum(is_used, dtype=np.int32) - 1)[codes])
+    return values.filter(is_used)
+
+
+def compact_dictionaries(synopsis: Synopsis) -> Synopsis:
+    """Remove the unused values of the columns without a stratum set."""
+    listed, columns = {each.columns for each in synopsis.stratum_sets}, dict(synopsis.sample.columns)
+    dictionaries = {
+        name: values if (name,) in listed else compact_dictionary(name, values, synopsis.structure, columns)
+        for name, values in synopsis.dictionaries.items()
+    }
+    return replace(synopsis, dictionaries=dictionaries, sample=replace(synopsis.sample, columns=columns))
+
+
+def find_oversized_column(
+    schema: TableSchema,
+    dictionaries: Mapping[str, pa.Array],
+    set_columns: Collection[tuple[str, ...]],
+    sampled_names: Collection[str],
+) -> str | None:
+    sizes = {}
+    for name, values in dictionaries.items():
+        if name in schema.group_columns or ((name,) not in set_columns and name not in sampled_names):
+            continue
+        if (name,) in set_columns and len(values) > MAX_LISTED_VALUE_COUNT:
+            return name
+        if (name,) in set_columns or values.nbytes > MAX_MEAN_TEXT_BYTES * len(values):
+            sizes[name] = values.nbytes
+    is_oversized = sum(sizes.values()) > _MAX_TOTAL_BYTES or max(sizes.values(), default=0) > MAX_DICTIONARY_BYTES
+    return max(sizes, key=sizes.__getitem__) if is_oversized else None
+
+
+def limit_dictionaries(synopsis: Synopsis) -> Synopsis:
+    """An oversized column loses its stratum sets, and then its sampled values. Return `synopsis` itself if it fits."""
+    while True:
+        sets, columns = {each.columns: each for each in synopsis.stratum_sets}, synopsis.sample.columns
+        name = find_oversized_column(synopsis.schema, synopsis.dictionaries, sets, columns)
+        kept = {
+            key: each
+            for key, each in sets.items()
+            if name not in key and (len(key) < 2 or sum(tier.codes.shape[1] for tier in each.tiers) <= MAX_PAIR_COUNT)
+        }
+        if name is None and len(kept) == len(sets):
+            return synopsis
+        if (name,) not in sets:
+            columns = {key: values for key, values in columns.items() if key != name}
+        synopsis = compact_dictionaries(
+            replace(
+                synopsis,
+                stratum_sets=tuple(kept.values()),
+                sample=replace(synopsis.sample, columns=columns),
+                attained_sets=tuple(filter(kept.__contains__, synopsis.attained_sets)),
+            )
+        )
