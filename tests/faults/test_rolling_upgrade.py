@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -40,7 +41,7 @@ def create_next_build(directory, cluster_directory):
     return ClusterCommands([f"--directory={cluster_directory}"], os.environ | {"PYTHONPATH": search_path})
 
 
-async def upgrade_cluster(old_build, new_build, history):
+async def upgrade_cluster(old_build, new_build, new_version, history):
     async def restart_processes(build, *names):
         for name in names:
             await new_build.wait_until_healthy()
@@ -60,21 +61,21 @@ async def upgrade_cluster(old_build, new_build, history):
 
     # Each node reads what the new build has written, as primary and as controller.
     await restart_processes(old_build, "node-0", "node-1", "node-2", "gateway-0")
-    assert {node["format_version"] for node in (await old_build.read_status())["nodes"]} == {formats.FORMAT_VERSION}
+    assert {node["format_version"] for node in (await old_build.read_status())["nodes"]} == {new_version - 1}
 
     await restart_processes(new_build, "gateway-0", "gateway-1", "node-0", "node-1", "node-2")
     with history.record_fault("finalize", is_tolerated=True, is_planned=True):
         assert b"now has" in await new_build.run_command("finalize-upgrade")
         await asyncio.sleep(3)
-    assert (await new_build.read_status())["format_version"] == NEXT_VERSION
-    with pytest.raises(RecoveryError, match=f"the cluster has format version {NEXT_VERSION}"):
+    assert (await new_build.read_status())["format_version"] == new_version
+    with pytest.raises(RecoveryError, match=f"the cluster has format version {new_version}"):
         await old_build.run_command("settings", "--set=audit_cores_per_shard=0")
     await restart_processes(new_build, "node-0")
 
 
-async def record_history(tmp_path, history):
+async def record_history(tmp_path, create_new_build, new_version, history):
     async with open_local_cluster(tmp_path, 3, 2, "etcd", None) as cluster:
-        new_build = create_next_build(tmp_path / "next_build", cluster.directory)
+        new_build = create_new_build(cluster.directory)
         cluster_file = cluster.read_cluster_file()
         addresses = [
             GatewayAddress(gateway["http_url"], urlsplit(gateway["postgres_url"]).port)
@@ -82,16 +83,20 @@ async def record_history(tmp_path, history):
         ]
         async with open_transport(addresses, None) as transport:
             workload = Workload(transport, cluster_file["token"], Dataset(40, 1500), history, LIGHT_LOAD)
-            await workload.run_during(lambda: upgrade_cluster(cluster, new_build, history))
-        with pytest.raises(RecoveryError, match=f"format version {NEXT_VERSION}"):
+            await workload.run_during(lambda: upgrade_cluster(cluster, new_build, new_version, history))
+        with pytest.raises(RecoveryError, match=f"format version {new_version}"):
             await cluster.start_process("node-1")
 
 
-def test_promises_hold_through_an_upgrade_and_a_rollback(tmp_path):
+def check_upgrade(tmp_path, create_new_build, new_version):
     with contextlib.closing(HistoryWriter(tmp_path / "history.jsonl")) as history:
-        asyncio.run(record_history(tmp_path, history))
+        asyncio.run(record_history(tmp_path, create_new_build, new_version, history))
     report = build_report(read_history(tmp_path / "history.jsonl"))
     assert not report.violations, report.text
+
+
+def test_promises_hold_through_an_upgrade_and_a_rollback(tmp_path):
+    check_upgrade(tmp_path, partial(create_next_build, tmp_path / "next_build"), NEXT_VERSION)
     directory = DataDirectory(tmp_path / "cluster" / "node-0")
     assert directory.read_identity().format_version == NEXT_FORMATS.data_directory
     entries = recover_segments(directory.wal_path, directory.mark_replicas_damaged)[1]
