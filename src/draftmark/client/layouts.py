@@ -76,6 +76,7 @@ def _restore_first_names(schema: TableSchema) -> TableSchema | None:
         replace(column, renamed_to=column.name.removesuffix(f"#{index}")) if column.renamed_to else column
         for index, column in enumerate(schema.columns)
     )
+    columns = tuple(replace(column, expression=None) for column in columns)  # Expressions have the current names.
     names = [column.public_name for column in columns if not column.is_dropped]
     is_renamed = names != [column.name for column in schema.to_public().columns]
     return replace(schema, columns=columns) if is_renamed and len(set(names)) == len(names) else None

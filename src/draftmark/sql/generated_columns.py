@@ -1,6 +1,6 @@
 """Generated columns. No row stores their values: each read computes them from the row's other columns."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -157,22 +157,51 @@ def append_generated_values(
     return map_chunks(compute_slice, rows.num_rows, _MAX_SLICE_ROW_COUNT)
 
 
-def check_inserted_rows(schema: TableSchema, rows: pa.Table) -> None:
+def check_inserted_rows(
+    schema: TableSchema, rows: pa.Table, row_numbers: Sequence[int] | np.ndarray | None = None
+) -> None:
     """Refuse `rows` if they have a value of a generated column, or if one is undefined for them.
 
-    `rows` have the stored names of the first columns of `schema`.
+    `rows` have the stored names of the first columns of `schema`. Errors count rows from 1, or use `row_numbers`.
     """
     for column in schema.columns[rows.num_columns :]:
         rows = rows.append_column(column.name, pa.nulls(rows.num_rows, ARROW_TYPES[column.storage_type]))
     for name, generated in bind_generated_columns(schema).items():
         subject = f'generated column "{generated.column.public_name}"'
         if rows[name].null_count < rows.num_rows:
-            raise DraftmarkError(ErrorCode.INVALID_ROW, f"cannot insert a value into {subject}; omit the column")
-        try:
-            for _ in append_generated_values([generated], rows.drop_columns(name), raises_errors=True):
-                pass
-        except DraftmarkError as error:
-            raise DraftmarkError(ErrorCode.INVALID_ROW, f"{subject}: {error.message}") from None
+            index = pc.index(rows[name].is_valid(), True).as_py()
+            cause = f"cannot insert a value into {subject}; omit the column"
+        elif error := _find_error(generated, inputs := rows.drop_columns(name)):
+            index, error = _find_first_error(generated, inputs, error)
+            cause = f"{subject}: {error.message}"
+        else:
+            continue
+        row_number = index + 1 if row_numbers is None else row_numbers[index]
+        raise DraftmarkError(ErrorCode.INVALID_ROW, f"row {row_number}, {cause}")
+
+
+def _find_error(generated: GeneratedColumn, rows: pa.Table) -> DraftmarkError | None:
+    """A retryable error, such as a timeout, says nothing about `rows`, and is raised."""
+    try:
+        for _ in append_generated_values([generated], rows, raises_errors=True):
+            pass
+    except DraftmarkError as error:
+        if error.retryable:
+            raise
+        return error
+    return None
+
+
+def _find_first_error(generated: GeneratedColumn, rows: pa.Table, error: DraftmarkError) -> tuple[int, DraftmarkError]:
+    """Bisect `rows`, which give `error`."""
+    start, stop = 0, rows.num_rows
+    while stop - start > 1:
+        middle = (start + stop) // 2
+        if earlier_error := _find_error(generated, rows[start:middle]):
+            stop, error = middle, earlier_error
+        else:
+            start = middle
+    return start, _find_error(generated, rows[start:stop]) or error
 
 
 def build_check_query(table_name: str, column: Column) -> str:

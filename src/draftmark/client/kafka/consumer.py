@@ -304,7 +304,8 @@ class TopicConsumer:
         except PositionConflictError:
             return False
         except DraftmarkError as error:
-            if error.code is ErrorCode.UNKNOWN_COLUMN and self._client.refresh_table(self._schema) != partition.schema:
+            is_mismatch = error.code in (ErrorCode.UNKNOWN_COLUMN, ErrorCode.INVALID_ROW)
+            if is_mismatch and self._client.refresh_table(self._schema) != partition.schema:
                 return False
             cause, position = error.message, partition.position
             if error.code in (ErrorCode.IDEMPOTENCY_CONFLICT, ErrorCode.ALREADY_EXISTS):

@@ -21,6 +21,7 @@ from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
 
 _MAX_QUEUED_DEAD_LETTER_COUNT = 1000
+_TOMBSTONE_CAUSE = "the record is a tombstone, and consume deletes no rows"
 
 
 class PositionConflictError(Exception):
@@ -158,6 +159,7 @@ class Partition:
         skipped_counts: Counter[str] = Counter()
         values = [record.value() or b"" for record in records]
         tables, causes = self._decoder.decode_values(self.schema, values, skipped_counts)
+        causes |= {index: _TOMBSTONE_CAUSE for index in causes if records[index].value() is None}
         if causes and self._dead_letters is None:
             index, cause = min(causes.items())
             if index and high_offset is not None:

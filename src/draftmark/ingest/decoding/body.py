@@ -63,7 +63,13 @@ def decode_rows(
                 return read_delimited(lambda: pa.BufferReader(buffer), schema, notation)
             return read_ndjson(lambda: pa.BufferReader(buffer), schema, notation)
 
-        return convert_blocks(schema, read_blocks, notation, lambda tables: _concatenate_tables(schema, tables))
+        return convert_blocks(
+            schema,
+            read_blocks,
+            notation,
+            lambda tables: _concatenate_tables(schema, tables),
+            checks_generated_columns=False,
+        )
 
 
 @contextmanager

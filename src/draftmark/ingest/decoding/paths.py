@@ -25,7 +25,7 @@ def list_files(pattern: str, may_be_expanded: bool = False) -> tuple[list[Path],
 
     With `may_be_expanded`, `pattern` may be a match of a shell's glob, so it is also ignored if empty.
     """
-    matches = [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern, recursive=True))
+    matches = [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern, recursive=True), key=_rank_path)
     if not matches:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "no such file or directory")
     data_paths: list[Path] = []
@@ -51,7 +51,7 @@ def _walk_path(path: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
     if not path.is_dir():
         yield path
     elif (target := path.resolve()) not in ancestors:
-        for child in sorted(path.iterdir()):
+        for child in sorted(path.iterdir(), key=_rank_path):
             yield from _walk_path(child, (*ancestors, target))
 
 
@@ -104,3 +104,9 @@ def _parse_directories(absolute_path: str) -> dict[str, str | None]:
         for name, separator, value in segments
         if name and separator
     }
+
+
+def _rank_path(path: str | Path) -> tuple[list[str | int], str]:
+    """Numbers sort by value, since in a table with a primary key, part-10 must replace the rows of part-9."""
+    parts = re.split("([0-9]+)", str(path))
+    return [int(part) if index % 2 else part for index, part in enumerate(parts)], str(path)
