@@ -6,7 +6,9 @@ import itertools
 from types import SimpleNamespace
 
 import asyncpg
+import connectorx
 import numpy as np
+import polars as pl
 import psycopg
 import pyarrow as pa
 import pyarrow.csv
@@ -236,3 +238,11 @@ def test_every_page_omits_the_bounds_without_answer_columns(cluster, table):
         with connection.cursor().copy(f"COPY ({sql}) TO STDOUT") as copy:
             copy.set_types(["int8", "int8", "float8"])
             assert list(copy.rows()) == expected
+
+
+def test_connectorx_gets_the_exact_range_and_count_of_plain_rows(cluster, table):
+    url, sql = cluster.gateways[0].postgres_url, f"SELECT id, x FROM {table} WHERE id % 7 < 3 AND x > 10.1"
+    expected = IDS[(IDS % 7 < 3) & (IDS > 40.4)]
+    frame = pl.read_database_uri(sql, url, engine="connectorx", partition_on="id", partition_num=4)
+    assert np.array_equal(np.sort(frame["id"].to_numpy()), expected)
+    assert np.array_equal(np.sort(connectorx.read_sql(url, sql)["id"].to_numpy()), expected)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import re
 import sys
 import weakref
 from collections.abc import Callable, Sequence
@@ -36,9 +37,13 @@ from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buf
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.parsing.statements import Statement as ParsedStatement
 from draftmark.sql.parsing.statements import list_read_names
+from draftmark.sql.planning.plan import find_may_be_empty_index
 from draftmark.sql.views import Relations
 
 QUERY_KEYWORDS = ("select", "with", "values")
+
+_PROBE_ALIASES = (") AS CXTMPTAB_COUNT", ") AS CXTMPTAB_RANGE")
+_PROBED_QUERY = re.compile(r".*? FROM \((.*)\)", re.DOTALL)
 
 
 class _RowList(list[Sequence[Any]]):
@@ -86,12 +91,14 @@ class Executor:
             self._apply_effects(response)
             return self._hold_result(Result("SELECT", response.columns, response.decode_rows()))
         request = msgspec.structs.replace(self._settings.request, sql=sql)
+        if await self._needs_exact_size(statement, sql):
+            request = msgspec.structs.replace(request, mode="exact")
         is_query = statement.keyword in (*QUERY_KEYWORDS, "explain")  # As in PostgreSQL, DDL outlives its client.
         watch = self._connection.watch_disconnect(self._backend.cancel_statement) if is_query else nullcontext()
         with watch, PriorityRequest():
             answer = await self._gateway.execute_statement(request, self._backend.user)
         if statement.keyword in QUERY_KEYWORDS:
-            return self._hold_result(convert_answer(answer, self._settings.has_answer_columns))
+            return self._hold_result(convert_answer(answer, self._has_answer_columns(statement)))
         return Result(answer.command, [describe_field(field) for field in answer.table.schema], answer.table)
 
     async def prepare_insert(
@@ -156,8 +163,21 @@ class Executor:
         schema, bound_indices = await describe()
         oids = complete_oids(oids, parameters, {})
         if statement.keyword in QUERY_KEYWORDS:
-            return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)
+            return oids, describe_answer(schema, bound_indices, self._has_answer_columns(statement))
         return oids, [describe_field(field) for field in schema]
+
+    def _has_answer_columns(self, statement: Statement) -> bool:
+        return self._settings.has_answer_columns and not _is_size_probe(statement)
+
+    async def _needs_exact_size(self, statement: Statement, sql: str) -> bool:
+        """Return whether `statement` measures a result of plain rows, which every mode returns in full."""
+        if not _is_size_probe(statement) or not (match := _PROBED_QUERY.match(sql)):
+            return False
+        schema, bound_indices = await self._gateway.describe_statement(
+            match[1], self._settings.request.time_zone, self._backend.user, None
+        )
+        has_plain_output = len(schema) - len(bound_indices) > len(bound_indices) // 2
+        return has_plain_output and find_may_be_empty_index(schema) is None
 
     def _hold_result(self, result: Result) -> Result:
         """Count the rows against the gateway's limit until they are freed: once sent, or when their portal closes."""
@@ -208,6 +228,11 @@ class Executor:
                 backend.terminate_session()
             elif backend.process_id in response.signals:
                 backend.cancel_statement()
+
+
+def _is_size_probe(statement: Statement) -> bool:
+    """ConnectorX reads the row count or the key range of a query by position, and takes it for exact."""
+    return statement.fragments[-1].endswith(_PROBE_ALIASES)
 
 
 def _measure_value(value: object) -> int:
