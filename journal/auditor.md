@@ -18,6 +18,20 @@ is widened twice, to 2.25, then covers; a second class stays at 1, and another g
 Not built: auditing fleet-wide cells on sampled segments. A model of a window spans all shards, so there is no model
 answer for one segment to compare with. Such cells are checked by whole scans, two shards at a time, up to 60 CPU seconds.
 
+## Ending a widening
+
+A permanent factor made [one scoring error](bugs/auditor-counts-null-bounds-as-misses.md) an outage of precision. The options:
+
+| Option | Verdict |
+|---|---|
+| The factor expires after a time or a number of audits | A class whose cause persists under-covers again after each expiry. |
+| Score the served intervals, scaled down around their estimates | Hard limits clip many intervals, and the truth of a `MIN` is often at an end. Scaled, those would always miss. |
+| **Chosen: estimate the audited query again without the factor** | One more estimate for each audit of a widened class, at most one a second |
+
+A second CUSUM bets on the cells that only the factor covers, and removes it after 62 clean audits at 0.95. Simulated over
+20,000 audits whose cells all miss together, it never ends the widening of a class that misses 20%. The same call with the
+largest factor tells whether widening could cover a miss at all. Only such misses are evidence for widening.
+
 ## Details of version 0.5.0
 
 ### The auditor

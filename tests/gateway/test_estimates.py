@@ -37,6 +37,29 @@ def test_absent_group_counts_as_zero_except_for_averages():
     assert count_covered_cells(served, exact, ["avg"]) == (2, 1)
 
 
+@pytest.mark.parametrize(
+    ("function", "cell", "truth", "expected"),
+    [
+        ("avg", (0.0, None, None), 0.0, (1, 1)),
+        ("avg", (2.0, None, None), 3.0, (1, 0)),
+        ("avg", (None, None, None), 3.0, (1, 0)),
+        ("max", (2.0, 1.0, None), 9.0, (1, 1)),
+        ("sum", (2.0, None, 5.0), -9.0, (1, 1)),
+        ("sum", (2.0, 2.0, 2.0), None, (0, 0)),
+    ],
+)
+def test_cell_that_may_be_null_misses_only_if_its_claim_is_false(function, cell, truth, expected):
+    interval = Interval(*(pa.array([value], pa.float64()) for value in cell), np.ones(1, np.bool_))
+    exact = GroupEstimates((), (Interval(*[pa.array([truth], pa.float64())] * 3),), 1)
+    assert count_covered_cells(GroupEstimates((), (interval,), 1), exact, [function]) == expected
+
+
+@pytest.mark.parametrize(("miss_rate", "min_count", "max_count"), [(0.01, 200, 20_000), (0.2, 0, 0)])
+def test_widening_ends_only_if_the_class_covers_without_it(miss_rate, min_count, max_count):
+    misses, coverage = np.random.default_rng(0).random(20_000) < miss_rate, ClassCoverage()
+    assert min_count <= sum(coverage.detect_recovery(float(miss), 0.95) for miss in misses) <= max_count
+
+
 def test_audit_creates_no_objects_for_unsampled_groups():
     served = create_estimates(["7", None, "9"], [7, 5, 5], [6, 4, 4], [8, 6, 6])
     exact = create_estimates([None if key == 5 else str(key) for key in range(200_000)], range(200_000))

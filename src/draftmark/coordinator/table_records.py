@@ -8,7 +8,8 @@ from draftmark.coordinator.base import Coordinator, delete_keys
 from draftmark.coordinator.records import decode_record, encode_record, get_table_key
 
 ROUTING_PREFIX = "routing/"
-WIDENINGS_PREFIX = "widenings/"  # The name is a query class; the value is a factor above 1.
+WIDENINGS_PREFIX = "audit_widenings/"  # The name is a query class; the value is a factor above 1.
+_UNUSED_WIDENINGS_PREFIX = "widenings/"  # Of releases up to 0.5.0, whose auditor also counted covered cells as misses.
 DELETIONS_PREFIX = "deletions/"  # See controller/deletions.py.
 INSERT_ATTEMPTS_PREFIX = "insert_attempts/"  # See gateway/insert_attempts.py.
 STREAMS_PREFIX = "streams/"  # See gateway/stream_positions.py.
@@ -37,5 +38,5 @@ async def read_drop_times(coordinator: Coordinator) -> dict[str, int]:
 
 async def delete_table_records(coordinator: Coordinator, table_ids: Collection[str]) -> None:
     prefixes = (ROUTING_PREFIX, WIDENINGS_PREFIX, DELETIONS_PREFIX, STREAMS_PREFIX, INSERT_ATTEMPTS_PREFIX)
-    keys = [key for prefix in prefixes for key in await coordinator.list_keys(prefix)]
+    keys = [key for prefix in (*prefixes, _UNUSED_WIDENINGS_PREFIX) for key in await coordinator.list_keys(prefix)]
     await delete_keys(coordinator, [key for key in keys if key.split("/")[1] in table_ids])

@@ -1,15 +1,17 @@
-"""The auditor: checks samples of served model cells against exact scans, and widens a class that under-covers."""
+"""The auditor: checks samples of served model cells against exact scans, and widens a class while it under-covers."""
 
 import asyncio
 import logging
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 
 from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.query_budget import MIN_MODEL_TIMEOUT_S, QueryBudget
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import WIDENINGS_PREFIX
@@ -22,6 +24,7 @@ from draftmark.gateway.scan_costs import ScanLimits
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
 from draftmark.gateway.shared_read import SharedLease
+from draftmark.model.estimation.surviving_rows import locate_groups
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.execution.projection import GroupSelector
 
@@ -49,6 +52,30 @@ class ServedAnswer:
     select_groups: GroupSelector
     confidence: float
     widening: float
+    estimate_groups: Callable[[float], GroupEstimates]  # Computes `estimates` again, with another widening.
+
+
+@dataclass(frozen=True)
+class _AuditedGroups:
+    answer: ServedAnswer
+    served: GroupEstimates  # The sampled groups of `answer`.
+    exact: GroupEstimates
+
+    def count_cells(self, estimates: GroupEstimates) -> tuple[int, int]:
+        """Return the number of cells, and of covered cells."""
+        functions = [str(measure.function) for measure in self.answer.query.aggregation.measures]
+        return count_covered_cells(estimates, self.exact, functions)
+
+    def _count_misses(self, widening: float) -> int:
+        estimates = self.answer.estimate_groups(widening)
+        indices = locate_groups(self.served, estimates)
+        cell_count, covered_count = self.count_cells(take_groups(estimates, indices[indices >= 0]))
+        return cell_count - covered_count
+
+    async def count_misses(self, widening: float) -> int:
+        """Return the number of cells that would have missed with `widening`."""
+        with QueryBudget("", time.monotonic() + MIN_MODEL_TIMEOUT_S):
+            return await asyncio.to_thread(self._count_misses, widening)
 
 
 class Auditor:
@@ -169,23 +196,33 @@ class Auditor:
             await self._shared_budget.record_cost(shared_job.duration_s)
         else:
             return "no_budget"
-        functions = [str(measure.function) for measure in query.aggregation.measures]
-        counts = await asyncio.to_thread(count_covered_cells, take_groups(estimates, indices), exact, functions)
-        if counts[0]:
-            await self._record_audit(answer, *counts)
+        await self._record_audit(_AuditedGroups(answer, take_groups(estimates, indices), exact))
         return "audited"
 
-    async def _record_audit(self, answer: ServedAnswer, cell_count: int, covered_count: int) -> None:
+    async def _record_audit(self, groups: _AuditedGroups) -> None:
+        cell_count, covered_count = await asyncio.to_thread(groups.count_cells, groups.served)
+        if not cell_count:
+            return
+        answer, miss_count = groups.answer, cell_count - covered_count
         schema, aggregation = answer.query.scope.schema, answer.query.aggregation
         query_class = classify_query(schema, aggregation)
+        key = f"{WIDENINGS_PREFIX}{schema.table_id}/{query_class}"
         coverage = self._coverages[schema.table_id].setdefault(query_class, ClassCoverage())
         coverage.record_audit(cell_count, covered_count)
         if answer.widening != self.get_widening(schema, aggregation):
-            coverage.log_evidence = 0.0  # The evidence is about intervals that are no longer served.
-        elif coverage.detect_undercoverage(1 - covered_count / cell_count, answer.confidence):
+            coverage.restart_tests()  # The evidence is about intervals that are no longer served.
+            return
+        # A miss that no widening covers must not widen the other queries of its class.
+        avoidable_count = max(miss_count - await groups.count_misses(MAX_WIDENING), 0) if miss_count else 0
+        if coverage.detect_undercoverage(avoidable_count / cell_count, answer.confidence):
             widening = min(answer.widening * WIDENING_FACTOR, MAX_WIDENING)
             logger.warning("class %s of table %s under-covers; widening it by %g", query_class, schema.name, widening)
-            await self._raise_widening(f"{WIDENINGS_PREFIX}{schema.table_id}/{query_class}", widening)
+            await self._raise_widening(key, widening)
+        elif answer.widening > 1:
+            needed_count = max(await groups.count_misses(1.0) - miss_count, 0) + avoidable_count
+            if coverage.detect_recovery(min(needed_count / cell_count, 1.0), answer.confidence):
+                logger.info("class %s of table %s covers without its widening, which ends", query_class, schema.name)
+                await self._context.coordinator.commit_transaction({}, {key: None})
 
     async def _raise_widening(self, key: str, widening: float) -> None:
         coordinator = self._context.coordinator

@@ -1,4 +1,4 @@
-"""Query classes, their measured coverage, and the sequential test that decides when to widen one."""
+"""Query classes, their measured coverage, and the sequential tests that start and end the widening of one."""
 
 import math
 from dataclasses import dataclass
@@ -12,6 +12,7 @@ MAX_WIDENING = 64.0
 
 _BET_SIZE = 4.0
 _LOG_THRESHOLD = math.log(10_000)
+_LOG_RECOVERY_THRESHOLD = math.log(20)  # At a confidence of 0.95, it takes 62 audits without a miss.
 
 
 def classify_query(schema: TableSchema, aggregation: Aggregation) -> str:
@@ -49,6 +50,7 @@ class ClassCoverage:
     cell_count: int = 0
     covered_cell_count: int = 0
     log_evidence: float = 0.0
+    log_recovery_evidence: float = 0.0
 
     def record_audit(self, cell_count: int, covered_cell_count: int) -> None:
         self.audit_count += 1
@@ -60,5 +62,16 @@ class ClassCoverage:
         self.log_evidence = max(0.0, self.log_evidence + math.log1p(_BET_SIZE * (miss_share - (1 - confidence))))
         if self.log_evidence < _LOG_THRESHOLD:
             return False
-        self.log_evidence = 0.0
+        self.restart_tests()
         return True
+
+    def detect_recovery(self, miss_share: float, confidence: float) -> bool:
+        """The opposite test, for a widened class. `miss_share` is of the cells that only the widening covers."""
+        self.log_recovery_evidence = max(0.0, self.log_recovery_evidence + math.log1p(1 - confidence - miss_share))
+        if self.log_recovery_evidence < _LOG_RECOVERY_THRESHOLD:
+            return False
+        self.restart_tests()
+        return True
+
+    def restart_tests(self) -> None:
+        self.log_evidence = self.log_recovery_evidence = 0.0

@@ -61,7 +61,8 @@ def is_pruning_valid(top_groups: TopGroups, pruned: GroupEstimates, refined: Gro
 def count_covered_cells(served: GroupEstimates, exact: GroupEstimates, functions: list[str]) -> tuple[int, int]:
     """Return how many cells of `served` have a true value, and how many of those hold it in their interval.
 
-    `functions` names each measure. Over no rows COUNT and SUM count as 0, and the other aggregates have no value.
+    `functions` names each measure. Over no rows COUNT is 0, and so is a SUM that claims to have a value. The other
+    aggregates have no value.
     """
     for index, served_key in enumerate(served.keys):  # `exact` may have a million groups, and `served` has few.
         served_key, exact_key = _unify_types([served_key, exact.keys[index]])
@@ -70,10 +71,16 @@ def count_covered_cells(served: GroupEstimates, exact: GroupEstimates, functions
     indices = [exact_indices.get(key, exact.group_count) for key in _list_keys(served)]
     cell_count = covered_count = 0
     for function, interval, exact_interval in zip(functions, served.measures, exact.measures, strict=True):
-        low, high = convert_to_floats(interval.low), convert_to_floats(interval.high)
+        estimate, *bounds = map(convert_to_floats, (interval.estimate, interval.low, interval.high))
+        # An estimate without bounds is exact unless it is NULL. A single missing bound is infinite.
+        lacks_bounds = np.isnan(bounds).all(0)
+        low, high = np.where(lacks_bounds, estimate, np.where(np.isnan(bounds), [[-np.inf], [np.inf]], bounds))
         truth = np.append(convert_to_floats(exact_interval.estimate), np.nan)[indices]
         if function in ("count", "sum"):
-            truth, low, high = np.nan_to_num(truth), np.nan_to_num(low), np.nan_to_num(high)
+            masks = [mask for mask in (served.may_be_empty, interval.may_be_null) if mask is not None]
+            may_lack_value = np.any(masks, axis=0) & (function == "sum")
+            truth = np.where(np.isnan(truth) & ~may_lack_value, 0, truth)
+            low, high = np.where(np.isnan(low), 0, low), np.where(np.isnan(high), 0, high)
         tolerance = _ROUNDING_TOLERANCE * np.maximum(np.abs(truth), 1)
         cell_count += int(np.count_nonzero(~np.isnan(truth)))
         covered_count += int(np.count_nonzero((low - tolerance <= truth) & (truth <= high + tolerance)))

@@ -27,6 +27,7 @@ from draftmark.model.estimation.allocation import Effort
 from draftmark.model.estimation.model_set import ModelSet
 from draftmark.scan.preview import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate, RowOrder
+from draftmark.sql.execution.model_aggregations import estimate_aggregation
 from draftmark.sql.execution.precision import ErrorTarget
 from draftmark.sql.execution.projection import GroupSelector
 from draftmark.sql.planning.plan import MAX_JOINED_ROW_COUNT
@@ -103,9 +104,10 @@ class ModelSource(_RefiningSource):
         query = ModelQuery(aggregation, self.view.get_model_set(schema, aggregation.predicate), self.scope)
         widening = engines.auditor.get_widening(schema, aggregation)
         effort = self._choose_effort(select_groups)
-        estimates = await self._estimate_or_scan(query, widening, effort)
+        estimates = await self._estimate_or_scan(estimated_query := query, widening, effort)
         if adjusted := select_groups.adjust_for_selection(aggregation, estimates):
-            estimates = await self._estimate_or_scan(dataclasses.replace(query, aggregation=adjusted), widening, effort)
+            estimated_query = dataclasses.replace(query, aggregation=adjusted)
+            estimates = await self._estimate_or_scan(estimated_query, widening, effort)
         if self.job.is_background:
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         self.is_scan_preferred |= estimates.is_scan_preferred
@@ -124,8 +126,22 @@ class ModelSource(_RefiningSource):
             estimates = refined
             self.is_fully_refined &= is_refined
         if not self.job.row_count:
-            engines.auditor.offer_answer(ServedAnswer(query, estimates, select_groups, self.confidence, widening))
+            repeat = partial(self._repeat_estimate, estimated_query, effort)
+            engines.auditor.offer_answer(
+                ServedAnswer(query, estimates, select_groups, self.confidence, widening, repeat)
+            )
         return estimates
+
+    def _substitute_measures(self, query: ModelQuery) -> Aggregation:
+        measures = self.view.list_learned_measures(query.scope.schema, self.owner_id)
+        return substitute_measures(query.scope.schema, query.aggregation, query.model_set, measures)
+
+    def _repeat_estimate(self, query: ModelQuery, effort: Effort, widening: float) -> GroupEstimates:
+        return estimate_aggregation(
+            query.model_set.schema,
+            self._substitute_measures(query),
+            lambda part: query.model_set.estimate_groups(part, self.confidence, widening, effort),
+        )
 
     def _choose_effort(self, select_groups: GroupSelector) -> Effort:
         effort = (
@@ -143,12 +159,11 @@ class ModelSource(_RefiningSource):
     async def _estimate_or_scan(self, query: ModelQuery, widening: float, effort: Effort) -> GroupEstimates:
         """With refinement, a scan replaces the models once they prove slower than it."""
         refiner, replacement, schema = self.engines.refiner, None, query.scope.schema
-        measures = self.view.list_learned_measures(schema, self.owner_id)
         estimate_groups = partial(
             self.engines.model_executor.estimate_groups,
             schema.table_id,
             query.model_set,
-            substitute_measures(schema, query.aggregation, query.model_set, measures),
+            self._substitute_measures(query),
             self.confidence,
             widening,
             effort,
