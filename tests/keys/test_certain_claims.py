@@ -35,3 +35,32 @@ def test_a_precise_difference_does_not_prove_a_row(min_stored_count, is_proven):
     assert count.low.to_pylist() == [96_900]
     assert existence.low.to_pylist() == [96_900 * is_proven]
     assert total.may_be_null.tolist() == [not is_proven]
+
+
+class ValueModelSet(FixedModelSet):
+    """Its one group has `count` values from 5 to 100, and their sum and average have the relative errors `errors`."""
+
+    def __init__(self, count, average, errors):
+        super().__init__((count,) * 3, (count, count))
+        self._count, self._averages = count, [average * (1 + error) for error in (0, *errors)]
+
+    def estimate_groups(self, aggregation, *_):
+        counts, factors = super().estimate_groups(aggregation), {"sum": self._count, "avg": 1}
+        intervals = list(counts.measures)
+        for index, measure in enumerate(aggregation.measures):
+            if factor := factors.get(measure.function):
+                intervals[index] = Interval(*(pa.array([factor * value]) for value in self._averages))
+                counts.limits[measure] = factor * np.array([[5.0], [100.0]])
+        return GroupEstimates(counts.keys, tuple(intervals), 1, limits=counts.limits)
+
+
+@pytest.mark.parametrize("error", [0.2, 0.001])  # With the second, the whole difference is beyond the limits.
+def test_difference_stays_within_the_limits_of_the_stored_values(error):
+    models = KeyedModelSet(ValueModelSet(1000, 50.0, (-error, error)), ValueModelSet(990, 55.0, (-error, error)), ())
+    aggregation = Aggregation(And(), (), (Measure("sum", "cost"), Measure("avg", "cost")))
+    total, average = (
+        [part[0].as_py() for part in (each.low, each.estimate, each.high)]
+        for each in models.estimate_groups(aggregation, 0.95).measures
+    )
+    assert total[:2] == [0, 500] and total[2] > 500
+    assert average == [5, 50, 100]

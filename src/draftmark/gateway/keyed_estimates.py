@@ -96,6 +96,15 @@ class _Side:
             self._integers[measure] = self._select_groups(np.array(numbers), 0)
         return self._integers[measure]
 
+    def get_value_limits(self, measure: Measure) -> np.ndarray:
+        """Return [(low, high), group] for the SUM or AVG `measure` of any nonempty subset of a group's values."""
+        if (limits := self._limits.get(measure)) is None:
+            return np.outer([-np.inf, np.inf], np.ones(len(self.intervals[measure].low)))
+        if measure.function == "sum":  # Only its sign is known.
+            return np.array([np.where(limits[0] >= 0, 0, -np.inf), np.where(limits[1] <= 0, 0, np.inf)])
+        errors = np.where(np.abs(limits) < _MAX_EXACT_INTEGER, 0, _ROUNDING_SHARE * np.abs(limits))
+        return limits + errors * [[-1], [1]]
+
     def get_count_limits(self, measure: Measure) -> np.ndarray:
         _, low, high = self.get_integers(measure)
         if measure not in self._limits:
@@ -187,6 +196,26 @@ def _subtract_averages(stored: _Side, replaced: _Side, measure: Measure, count: 
     return _add_rounding(values, np.where(ratios[2] > 0, magnitudes * (1 + ratios[2]), 0))
 
 
+def _clip_to_limits(values: np.ndarray, stored: _Side, measure: Measure, count: _Count) -> np.ndarray:
+    """Keep a difference within the hard limits. An estimate beyond them takes the replaced values to be typical."""
+    low, high = stored.get_value_limits(measure)
+    is_outside = (values < low) | (values > high)
+    if not (is_clipped := is_outside.any(0) & (low <= high) & (values[1] < values[2])).any():
+        return values
+    stored_values = np.nan_to_num(stored.get_floats(measure))
+    typical = stored_values[0]
+    if measure.function == "sum":
+        typical = typical * count.values[0] / (count.values[0] + count.replaced[0]).clip(1)
+    is_low_clipped, is_high_clipped = is_outside[1:] & is_clipped
+    values = values.copy()
+    # A bound beyond the opposite limit has missed. It gets its own limit, since the other would claim an exact value.
+    values[1, is_low_clipped] = np.where(low > -np.inf, low, stored_values[1])[is_low_clipped]
+    values[2, is_high_clipped] = np.where(high < np.inf, high, stored_values[2])[is_high_clipped]
+    is_replaced = is_outside[0] & is_clipped
+    values[0, is_replaced] = typical.clip(values[1], values[2])[is_replaced]
+    return values
+
+
 def _subtract_extremes(stored: _Side, replaced: _Side, measure: Measure) -> Interval:
     """A stored extreme remains if no replaced value reaches it. Otherwise only the opposite one limits the result."""
     opposite = stored.intervals[replace(measure, function=_OPPOSITE_FUNCTIONS[measure.function])]
@@ -223,7 +252,9 @@ def _subtract_measure(
         arrays = list(_list_arrays(_subtract_extremes(stored, replaced, measure)))
     else:
         subtract = _subtract_sums if measure.function == "sum" else _subtract_averages
-        values = np.ascontiguousarray(subtract(stored, replaced, measure, count))
+        values = np.ascontiguousarray(
+            _clip_to_limits(subtract(stored, replaced, measure, count), stored, measure, count)
+        )
         arrays = [wrap_values(each, ~np.isnan(each)) for each in values]
     has_bounds = count.limits[1] > 0
     may_be_null = has_bounds & ~count.find_positive_groups()

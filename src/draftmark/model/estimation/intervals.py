@@ -34,6 +34,7 @@ MISS_RATE_SAFETY_FACTOR = 2
 
 MEAN = 3  # The target after those of `cell_state`.
 CENTER, LOWER, UPPER, VARIANCE = range(4)
+MIN_MAGNITUDE, MAX_MAGNITUDE = 1e-140, 1e140  # Beyond these, variances can underflow or overflow.
 _ERROR_MARGIN = 0.995  # Of `max_error`. It allows for the rounding of counts.
 _NEGLIGIBLE_ROUNDING = 1e-10  # Of the result. With a few roundoffs a row, any order of adding floats has it.
 
@@ -128,6 +129,8 @@ def _bound_value_residuals(cell: Any, sums: Any, center: float, substitutes: np.
         highest = max(1 + errors[MATCH, 0], errors[MISMATCH, 0]) * substitute
         low, high = _bound_weighted(sums.max_weighted[1], cell.extremes, center)
         negative, positive = max(negative, low + max(lowest, highest)), max(positive, high - min(lowest, highest))
+    if 0 < max(negative, positive) < MIN_MAGNITUDE:  # The variance has underflowed, so only the hard limits remain.
+        return np.inf, np.inf
     return negative, positive
 
 

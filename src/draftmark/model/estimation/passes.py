@@ -10,11 +10,11 @@ from draftmark.concurrency.query_budget import charge_bytes, check_budget
 from draftmark.model.estimation.allocation import NO_RANKING, Effort, Ranking, find_contenders
 from draftmark.model.estimation.cell_state import CELL, RESIDUALS, SLICE
 from draftmark.model.estimation.compiled_sources import CompiledSources
+from draftmark.model.estimation.intervals import MAX_MAGNITUDE, MIN_MAGNITUDE
 from draftmark.model.estimation.rounds import INTERRUPTED, PassSettings, run_rounds
 from draftmark.model.estimation.time_extents import EXTENT, TimeRanges
 from draftmark.model.estimation.unread_cells import CellResults, create_results
 
-_MIN_MAGNITUDE, _MAX_MAGNITUDE = 1e-140, 1e140  # Beyond these, variances can underflow or overflow.
 _NO_CELLS = np.empty(0, CELL), np.empty(0, RESIDUALS)
 
 
@@ -50,7 +50,7 @@ def run_pass(request: PassRequest, quantile: float, effort: Effort, ranking: Ran
     magnitude = max(-compiled.min_match, compiled.max_match, 0.0)
     if len(unpredicted[0]):
         magnitude = (unpredicted[0]["extremes"] * [-1, 1]).max(initial=magnitude)
-    if magnitude and not _MIN_MAGNITUDE < magnitude < _MAX_MAGNITUDE:
+    if magnitude and not MIN_MAGNITUDE < magnitude < MAX_MAGNITUDE:
         quantile = np.inf  # Only the hard limits remain.
     range_bytes = compiled.tier_count * EXTENT.itemsize + compiled.stratum_count * SLICE.itemsize
     cell_bytes = 768 + 64 * settings.feature_count

@@ -222,6 +222,8 @@ def run_rounds(
             break
     if quantile < np.inf:
         guesses = TableGuesses(mean, magnitude, _compute_uncontrolled_pass_rate(table))
-        choose_estimates(cells, feature_totals, predictor, guesses, quantile, effort.max_error, targets, intervals)
+        choose_estimates(
+            cells, residuals, feature_totals, predictor, guesses, quantile, effort.max_error, targets, intervals
+        )
     store_active_cells(active, cells, residuals, intervals, results)
     return read_row_count

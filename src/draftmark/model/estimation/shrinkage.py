@@ -22,7 +22,7 @@ from draftmark.model.estimation.cell_models import (
     fill_models,
     fill_regressors,
 )
-from draftmark.model.estimation.cell_state import ROWS, SUM, Predictor
+from draftmark.model.estimation.cell_state import ROWS, SUM, VALUES, Predictor
 from draftmark.model.estimation.error_regression import OUTLIER_SCORE, Regression, fit_errors, sum_products
 from draftmark.model.estimation.intervals import CENTER, LOWER, MEAN, UPPER, VARIANCE, clip_estimate
 from draftmark.model.jit import compile_helper, compile_kernel
@@ -34,6 +34,7 @@ _UNREAD_VARIANCE = 1e6
 _MAX_FITTED_CELL_COUNT = 320
 _MAX_QUANTILE = 2.25  # Hard limits clip wider intervals, whose widths then say less about a deviation.
 _MAX_CORRECTION = 5.0
+_MIN_NULL_EVIDENCE_COUNT = 2  # Sampled matches without a value, from which the sample overrules the models.
 _MEAN_SCORE_SCALE, _MAX_MEAN_SCORE = 0.5, 1.5
 
 
@@ -205,9 +206,19 @@ def _replace_centers(
         result[CENTER] = clip_estimate(estimate, result[LOWER], result[UPPER], max_error)
 
 
+@compile_helper
+def _replace_unsampled_value_counts(described: _OpenCells, residuals: np.ndarray, results: np.ndarray) -> None:
+    """The count of values decides whether an estimate is NULL, and its unbiased total is often 0 without a match."""
+    for index, cell in enumerate(described.indices):
+        result, model = results[cell, VALUES], described.models[index, VALUES]
+        if result[CENTER] < min(model, 1.0) and residuals[cell].matches[ROWS] < _MIN_NULL_EVIDENCE_COUNT:
+            result[CENTER] = min(model, result[UPPER])
+
+
 @compile_kernel
 def choose_estimates(
     cells: np.ndarray,
+    residuals: np.ndarray,
     feature_totals: np.ndarray,
     predictor: Predictor,
     guesses: TableGuesses,
@@ -229,6 +240,11 @@ def choose_estimates(
         np.empty((MEAN + 1, count)),
     )
     _describe_cells(cells, feature_totals, predictor, guesses, filters, described)
+    has_value_count = False
+    for target in targets:
+        has_value_count |= target == VALUES
+    if not has_value_count:
+        _replace_unsampled_value_counts(described, residuals, results)
     for target in targets:
         _measure_variances(described, target, quantile, results)
         regression = _regress_errors(described, target, quantile, results)

@@ -164,8 +164,9 @@ def mark_visible_errors(
         limit = max(max_error * scale if scale else 0.0, max_absolute_error)
     for row in range(len(is_wide)):
         half_width = _compute_half_width(cells, row)
-        is_wide[row] = (half_width > limit) | (half_width == np.inf)
         is_small = (_load_number(cells[1], row, np.nan) <= limit) & (_load_number(cells[2], row, np.nan) >= -limit)
+        hides_value = _is_null(cells[0], row) and not (is_small or _has_three_nulls(cells, row))
+        is_wide[row] = (half_width > limit) | (half_width == np.inf) | (has_magnitude & hides_value)
         is_blank[row] = _is_null(cells[0], row) | (has_magnitude & is_small)
 
 

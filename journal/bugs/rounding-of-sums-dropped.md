@@ -1,0 +1,16 @@
+# Sums lost their rounding error, and bounds were rounded inward
+
+**Found by** the independent tests of answers and of growth.
+
+**How it showed.** `SUM(end_ms - start_ms)` was 5,120 [5,120, 5,120] for 5,996. A sum of sparse claims was 0 [9.3e-10, 0]. `MAX` of a column with the
+sentinel 2^63 - 1 excluded it.
+
+**Cause.** `bound_cells` dropped the rounding of the prefix sums if it was under 1e-10 of the unbiased total. That is wrong for integers, whose
+scan is exact. It is also wrong for a cell that is then clipped to limits with that error. The conversion to BIGINT clipped to the last float below 2^63.
+
+**Fix.** Only a float sum that the grids resolve loses its rounding. Limits are rounded outward, but not beyond 0 for values of one sign.
+An integer sum also gets a width if partial sums of both signs could reach 2^53, which a test of the same kind found. BIGINT bounds saturate.
+
+**Cost.** Integer sums have a width of about 1e-14 of their stratum's total, once that exceeds 2^53 units. Smaller ones stay exact.
+
+**Tests.** `tests/model/test_rounded_bounds.py`.
