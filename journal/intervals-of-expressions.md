@@ -35,7 +35,7 @@ Its weakness is a ratio of strongly correlated aggregates, whose half-widths add
 - **Arithmetic keeps the stated confidence.** If an output combines k aggregates, every aggregate of the query is estimated at confidence 1 - (1 - c) / k, and their intervals are combined by interval arithmetic. That holds for any correlation, and is wider than necessary when the errors are correlated: prefer `AVG(x)` to `SUM(x) / COUNT(x)`.
 - **Division.** If a floating-point divisor's interval includes 0, the bounds are infinite (`null` in JSON). If the divisor's estimate is 0, the estimate is NULL. Only a divisor that is certainly 0 is an error.
 - **Over an aggregated subquery,** `COUNT(*)` ranges from the groups that certainly qualify to those that may, and `SUM` adds the bounds of its rows. Both allow for every row that the subquery's `LIMIT` might select. `%` or the text of an estimate needs a scan. So does `MIN` or `MAX` of several estimates, unless they are floats and the hard limits rule out all but exact ones.
-- **A joined or `IN` subquery** whose rows the hard limits do not decide needs a scan. The intervals suffice for an ungrouped result without `MIN` or `MAX` in which every cell has width. The other exception is a chart's series limit: if the subquery has `LIMIT` and the query groups by its keys, it selects groups as `LIMIT` does.
+- **A joined or `IN` subquery** whose rows the hard limits do not decide needs a scan. The intervals suffice for an ungrouped result without `MIN` or `MAX` in which every cell has width. The other exception is a chart's series limit: if the subquery has `LIMIT` and the query groups by its keys, it selects groups as `LIMIT` does. [Later narrowed](three-valued-selections.md).
 - **Window functions.** A rank or a running sum ranges over every order that the intervals allow, with and without the groups that may be empty. A rank meets `max_error` only if it is certain. Where `lag`, `lead` or a sliding frame might read other rows, the cell is unbounded; if it is not a number, the query needs a scan. A value from other rows counts as a further aggregate in k.
 - **A comparison, `CASE`, rounding, rank or count of estimates** has equal bounds, or is certainly NULL, only if hard limits or a sampled row prove it. Where just the intervals decide it, an integer or decimal gets one unit of its last digit on each side, and a float a millionth. Any other value ranges over all possible results, so `auto` scans.
 - **A sum or average of several float terms,** such as `SUM(ended - started)`, has the width of the terms' rounding where it is under a thousandth of them. Where that misses `max_error`, `auto` evaluates each row if time allows.

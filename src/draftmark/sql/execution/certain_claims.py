@@ -4,7 +4,9 @@ A comparison, a rounding, a rank or a count of qualifying groups can have equal 
 the stated confidence. The executor therefore runs such a plan again, on the hard limits of the same inputs.
 """
 
+from dataclasses import replace
 from decimal import Decimal
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -14,9 +16,12 @@ import pyarrow.compute as pc
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import get_null_mask
 from draftmark.sql.evaluation.frame_types import unify_array_types
+from draftmark.sql.evaluation.frames import Frame
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
 from draftmark.sql.execution.precision import is_number_type
 from draftmark.sql.execution.result_cells import get_type_limits
+from draftmark.sql.expressions import NUMBER_TYPES
+from draftmark.sql.planning.plan import AggregateScan, Stage
 
 _MIN_WIDTH_SHARE = 1e-6  # Of a float. It exceeds the spacing of float32.
 
@@ -31,6 +36,27 @@ def find_claimed_cells(cells: list[pa.Array]) -> np.ndarray:
     """Return where the columns `cells` (estimate, low, high) have equal bounds or a certain NULL."""
     estimate, low, high = cells
     return _find_equal_values(low, high) & (get_null_mask(estimate) | ~get_null_mask(low))
+
+
+def can_answer_without_limits(stage: Stage) -> bool:
+    """Return whether the result of `stage` holds at the stated confidence if only intervals decide its subqueries.
+
+    Both bounds of a MIN or MAX must be certain, and only a number can have a small width.
+    """
+    scan, outputs = stage.source, compress(stage.outputs, stage.output_measures)
+    if not isinstance(scan, AggregateScan) or any(measure.function in ("min", "max") for measure in scan.measures):
+        return False
+    names_groups = bool(stage.subqueries) and all(subquery.names_groups for subquery in stage.subqueries)
+    return names_groups and all(output.type in NUMBER_TYPES for output in outputs)
+
+
+def remove_limits(stage: Stage, frame: Frame) -> Frame:
+    """Return the result `frame` of `stage` with unbounded estimates, which prove nothing."""
+    columns, may_be_null = list(frame.columns), np.ones(frame.row_count, np.bool_)
+    for index in compress(range(len(columns)), stage.output_measures):
+        nulls = pa.nulls(frame.row_count, columns[index].estimate.type)
+        columns[index] = Interval(columns[index].estimate, nulls, nulls, may_be_null)
+    return replace(frame, columns=columns)
 
 
 def move_numbers(numbers: pa.Array, direction: int) -> pa.Array:

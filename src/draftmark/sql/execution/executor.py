@@ -35,7 +35,12 @@ from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.vectors import require_exact
 from draftmark.sql.execution.cell_errors import compute_relative_errors
 from draftmark.sql.execution.cell_limit import check_cell_count
-from draftmark.sql.execution.certain_claims import find_claimed_cells, widen_unproven_cells
+from draftmark.sql.execution.certain_claims import (
+    can_answer_without_limits,
+    find_claimed_cells,
+    remove_limits,
+    widen_unproven_cells,
+)
 from draftmark.sql.execution.generated_rows import generate_rows
 from draftmark.sql.execution.group_frames import COUNT_ROWS, build_empty_estimates, build_group_frame
 from draftmark.sql.execution.group_ids import prefix_group_ids, request_group_ids
@@ -315,7 +320,12 @@ async def _compute_limits(stage: Stage, recording: Recording, frame: Frame) -> F
         if group_ids is None:
             group_ids = (await _replay_stage(request_group_ids(stage, None), recording, False)).group_ids
     if group_ids is None:
-        limits = await _replay_stage(stage, recording, True)
+        try:
+            limits = await _replay_stage(stage, recording, True)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.NEEDS_EXACT or not can_answer_without_limits(stage):
+                raise
+            return remove_limits(stage, frame)
     else:
         limits = await _replay_stage(request_group_ids(stage, tuple(group_ids)), recording, True)
         indices = pc.index_in(pa.array(group_ids, pa.string()), pa.array(limits.group_ids, pa.string()))

@@ -234,6 +234,8 @@ class Subquery:
     is_series_limit: bool
     # A LEFT JOIN reads only its estimates, so a row that may not exist just makes them possibly NULL.
     allows_uncertain_rows: bool = False
+    # It has a LIMIT and its keys name the query's groups, as in "top N and others". The intervals may decide its rows.
+    names_groups: bool = False
 
 
 StageSource: TypeAlias = (

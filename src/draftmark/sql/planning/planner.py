@@ -47,7 +47,7 @@ from draftmark.sql.planning.plan import (
     TableRows,
 )
 from draftmark.sql.planning.relations import SINGLE_ROW_KEYS, LookupSource, Relation, join_relations, unify_keys
-from draftmark.sql.planning.series_limits import selects_only_groups
+from draftmark.sql.planning.series_limits import are_groups_named_by_keys, selects_only_groups
 from draftmark.sql.planning.stages import (
     MAX_PREVIEW_ROW_COUNT,
     build_aggregate_stage,
@@ -173,8 +173,9 @@ class _Planner:
         is_keyed = source.outer_keys is not SINGLE_ROW_KEYS
         is_optional = source.is_left_join and reads_stage and _reads_only_estimates(reader, source.index)
         key_count = len(source.outer_keys)
-        is_series_limit = is_limited and is_keyed and selects_only_groups(source, reader)
-        return Subquery(source.index, source.kind, stage, key_count, is_series_limit, is_optional)
+        names_groups = is_limited and is_keyed and are_groups_named_by_keys(source, reader)
+        is_series_limit = names_groups and selects_only_groups(source, reader)
+        return Subquery(source.index, source.kind, stage, key_count, is_series_limit, is_optional, names_groups)
 
     def _plan_source(self, source: FromItem | None) -> Relation:
         if source is None:

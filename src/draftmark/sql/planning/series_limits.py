@@ -3,6 +3,7 @@
 from draftmark.sql.binding.select_clauses import BoundSelect
 from draftmark.sql.expressions import TRUE, Call, Expression, Slot, SubqueryOutput, TableColumn, walk_expression
 from draftmark.sql.planning.relations import LookupSource
+from draftmark.sql.planning.rewrites import split_branches
 
 
 def _list_conjuncts(condition: Expression) -> tuple[Expression, ...]:
@@ -35,10 +36,17 @@ def _is_function_of_keys(expression: Expression, keys: tuple[Expression, ...]) -
     return type(expression) not in (TableColumn, Slot)
 
 
+def are_groups_named_by_keys(source: LookupSource, reader: BoundSelect) -> bool:
+    """Return whether each key of `source` is a group key of `reader`, or a result of a CASE that is one."""
+    keys = reader.group_by or ()
+    values = {*keys, *(value for key in keys for _, value in split_branches(key))}
+    return not reader.grouping_sets and values.issuperset(source.outer_keys)
+
+
 def selects_only_groups(source: LookupSource, reader: BoundSelect) -> bool:
     """Return whether each group that `reader` lists has the same values, whichever other keys `source` has."""
     keys = reader.group_by or ()
-    if reader.grouping_sets or not set(keys).issuperset(source.outer_keys):
+    if not set(keys).issuperset(source.outer_keys):
         return False
     conditions = [each for each in _list_conjuncts(reader.where) if _reads_subquery(each, source)]
     if any(_requires_membership(condition, source) for condition in conditions):
