@@ -199,3 +199,21 @@ def test_added_text_is_listed_under_an_earlier_plan_and_after_a_deletion(shared,
     old_file = build_file(old_schema, shared, is_delta, [old_rows])
     remaining = subtract_where(old_file, schema, null_rows, is_delta, select_every_third).decode_synopsis()
     assert ("mode",) in list_set_columns(remaining)
+
+
+@pytest.mark.parametrize(("repeat_count", "is_omitted"), [(1, True), (3, False)])
+def test_delta_omits_new_long_texts_that_are_distinct(shared, repeat_count, is_omitted):
+    texts = pa.array([f"{index // repeat_count:0300}" for index in range(ROW_COUNT)]).dictionary_encode()
+    schema, rows = create_rows(10, status=texts)
+    check_synopsis(delta := build_file(schema, shared, True, [rows]).decode_synopsis(), rows)
+    assert (delta.dictionaries["status"].nbytes < 1000) == ("status" not in delta.sample.columns) == is_omitted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="times outside a plan's ranges share one bucket")
+def test_stray_future_times_leave_the_buckets_of_a_later_plan(shared):
+    times = draw_columns(np.random.default_rng(11), ROW_COUNT)["ts"].cast(pa.int64()).to_numpy()
+    schema, later_rows = create_rows(11, ts=convert_times(times + 2000 * HOUR))
+    later = fit_synopsis(schema, build_plan(schema, [later_rows]).plan, [later_rows], LEVEL, 1)
+    _, rows = create_rows(11, ts=convert_times(np.append(times[2:], START_US + np.array([1000, 10**6]) * HOUR)))
+    total = merge_synopses([later, fit_synopsis(schema, shared.plan, [rows], LEVEL, 2)])
+    assert np.sum(total.stratum_sets[0].tiers[0].totals.ends > START_US + 1999 * HOUR) > 10

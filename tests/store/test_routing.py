@@ -2,6 +2,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.coordinator.records import encode_record
 from draftmark.ingest.hashing import SLOT_COUNT, compute_digest, compute_slots
 from draftmark.ingest.routing import Router, RoutingMap, balance_map
 
@@ -70,3 +71,12 @@ def test_stored_hash_functions_do_not_change():
         compute_digest(pa.table({"key": keys, "value": [1.5, None, 2.0]})).hex(),
     )
     assert actual == ([30298, 6848, 24808], [58585, 25547], [5, 9, 9, 16, 16, 16], "0b19334c9a5cceb12e50a41a3db42676")
+
+
+def test_map_whose_hot_keys_keep_moving_fits_into_a_record():
+    shard_ids = tuple(range(1000))
+    routing_map = RoutingMap(shard_ids, spread_slots=dict.fromkeys(range(1700), shard_ids[::5]))
+    assert len(encode_record(routing_map)) > 800_000
+    row_counts = np.bincount([2000, 2001, 2002], [10**6] * 3, SLOT_COUNT).astype(np.int64)
+    assert len(encode_record(balanced := balance_map(routing_map, row_counts))) < 600_000
+    assert all(len(balanced.spread_slots[slot]) > 200 for slot in (2000, 2001, 2002))

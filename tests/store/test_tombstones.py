@@ -288,3 +288,21 @@ def test_purge_decodes_the_columns_of_its_condition_in_chunks(tmp_path, monkeypa
         asyncio.run(store.checkpoint())
     assert max(sizes_bytes[1:]) - sizes_bytes[0] < 140 << 20
     assert read_all_rows(store, replace(SCHEMA, deletion_count=1)) == normalize_rows([rows[70_000:]])
+
+
+def test_segments_are_compacted_although_each_checkpoint_has_a_deletion(tmp_path, monkeypatch):
+    monkeypatch.setattr(compaction, "MAX_COMPACTED_BYTES", 3 * 64 * 1000)
+    monkeypatch.setattr(compaction, "RECENT_SEGMENT_COUNT", 1)
+    monkeypatch.setattr(checkpoints, "FULL_SEGMENT_BYTES", 1)
+    store, schema = open_store(tmp_path), SCHEMA
+    write_segment(store, generate_rows(0, 1000), schema)
+    for index in range(6):
+        append_rows(store, generate_rows((index + 1) * 1000, 1000), schema)
+        close_tick(store)
+        schema = replace(schema, deletion_count=index + 1)
+        predicate = RangeCondition("row_id", ((index, index + 1),))
+        apply_command(store, AddTombstone(schema, 0, store.closed_tick, predicate))
+        apply_command(store, PurgeRows(schema.table_id, index + 1))
+        asyncio.run(store.checkpoint())
+    assert len(store.describe_segments(schema.table_id).spans) < 7
+    assert sorted(read_all_rows(open_store(tmp_path), schema)["row_id"].to_pylist()) == list(range(6, 7000))

@@ -7,13 +7,17 @@ from unittest import mock
 
 import pytest
 
+from draftmark.catalog.column_types import ColumnType
+from draftmark.catalog.schema import Column, TableSchema
 from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.host_memory import HostMemory
-from draftmark.controller.model_messages import BuildWindow, SubtractRows, TrainingQueue
+from draftmark.controller.model_messages import BuildModelRequest, BuildWindow, ModelFile, SubtractRows, TrainingQueue
+from draftmark.controller.view import Cut, RowRange
 from draftmark.node import shard_trainer, training_memory
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.node.training_memory import MemoryBudget
+from draftmark.storage.model_files import FileReference
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
 from tests.views.test_successors import open_sql_runner
 
@@ -238,3 +242,14 @@ def test_subtraction_knows_its_keys_from_the_served_models(tmp_path, monkeypatch
         assert 1500 < request.key_count < 2500
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_small_window_of_a_large_table_reserves_the_grids_that_late_rows_can_fill():
+    schema = TableSchema("events", tuple(Column(name, ColumnType.DOUBLE) for name in "abcdefgh"))
+    rows, file = RowRange(Cut(0), Cut(1), 100_000), FileReference("", 1, ())
+    job = BuildWindow(file, (ModelFile(file, file),))
+    small_bytes, large_bytes = (
+        training_memory.estimate_task_bytes(BuildModelRequest(schema, rows, (), job, table_row_count))
+        for table_row_count in (10**6, 10**9)
+    )
+    assert small_bytes < 64 << 20 < 500 << 20 < large_bytes

@@ -12,7 +12,7 @@ from draftmark.catalog.column_types import ColumnType
 from draftmark.catalog.schema import Column, TableSchema
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
-from draftmark.controller.view import Cut, ModelKind, ModelRecord, PlanRecord, RowRange, TableView
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, PlanFit, PlanRecord, RowRange, TableView
 from draftmark.model.fitting.policy import choose_window_row_count
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.storage.model_files import FileReference
@@ -314,3 +314,24 @@ def test_job_that_kills_its_merger_is_split_and_its_parts_stay_apart():
     table.check_partition()
     assert table.list_kinds() == {ModelKind.SETTLED}
     assert retries.get_max_row_count(now_s + 3600) > 264_000_000
+
+
+def test_load_that_outgrows_each_plan_still_gets_windows():
+    table = SimulatedTable()
+    table.fitted_rows_per_s, table.fixed_job_s = 10**15, 20.0
+    for tick in range(40):
+        table.advance_tick(int(10_000 * 1.2**tick))
+    assert table.job_counts[JobKind.PLAN] >= 3 and ModelKind.WINDOW in table.list_kinds()
+    table.check_partition()
+
+
+def test_deltas_before_atypical_ones_get_a_window_of_their_own():
+    table = SimulatedTable()
+    table.run_ticks(1, 10_000_000)
+    table.run_ticks(10, 0)
+    table.job_kinds = set()
+    table.run_ticks(4, 10_000)
+    *older, last = table.view.models
+    table.view = replace(table.view, models=(*older, replace(last, plan_fit=PlanFit.ATYPICAL)))
+    (job,) = table.policy.plan_jobs([], set(JobKind))
+    assert (job.kind, job.inputs) == (JobKind.WINDOW, tuple(older[-3:]))

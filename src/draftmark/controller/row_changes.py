@@ -11,9 +11,17 @@ from draftmark.controller.clock import ClockRecord
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
-from draftmark.controller.view import AppliedDeletions, ModelRecord, RowRange, SubtractionBase, TableView
+from draftmark.controller.view import AppliedDeletions, ModelRecord, PlanFit, RowRange, SubtractionBase, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.replication.client import ShardClient
+
+_MIN_REFITTED_SHARE = 0.01  # Of the rows of an atypical file.
+
+
+def _predict_fit(model: ModelRecord, ranges: list[RowRange]) -> PlanFit:
+    """The deleted rows may be those that made the file atypical, which a subtraction does not undo."""
+    removed_share = 1 - sum(rows.row_count for rows in ranges) / max(model.rows.row_count, 1)
+    return PlanFit.DEGRADED if model.is_atypical and removed_share >= _MIN_REFITTED_SHARE else model.plan_fit
 
 
 @dataclass(frozen=True)
@@ -56,7 +64,8 @@ class RowChange:
                 None,
                 model.plan,
                 key_sketch=model.key_sketch,
-                plan_fit=model.plan_fit,
+                max_row_bytes=model.max_row_bytes,
+                plan_fit=_predict_fit(model, ranges),
                 time_limits=model.time_limits,
                 base=base,
             )

@@ -67,7 +67,7 @@ class _Pipeline:
 
     def drop_expired_rows(self, schema: TableSchema, table: TableView, cut: Cut, max_expiry_tick: int) -> TableView:
         if is_replaced_table(schema.table_id):
-            return table.drop_models(min(schema.tombstone_tick, max_expiry_tick), cut)
+            return table.drop_models(min(schema.tombstone_tick, max_expiry_tick), cut).drop_obsolete_plans()
         if schema.retention_us is None:
             return table
         tick, step_us = min(self.compute_expiry_tick(schema, cut), max_expiry_tick), _get_step_us(schema)

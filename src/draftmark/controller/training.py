@@ -107,10 +107,12 @@ class _RunningJob:
         return JobRecord(self.request.job_id, self.node_id, job.kind, job.rows, job.output_kind, job.plan)
 
     def create_model(self, result: BuildResult) -> ModelRecord:
-        job = self.job
-        if job.kind in (JobKind.ADD, JobKind.SUBTRACT):
-            result = replace(result, plan_fit=max(model.plan_fit for model in job.inputs))
-        return create_model_record(self.request, result, job.output_kind)
+        """A file that is made from other files is no better than the worst of them."""
+        job, model = self.job, create_model_record(self.request, result, self.job.output_kind)
+        if job.kind not in (JobKind.ADD, JobKind.SUBTRACT):
+            return model
+        max_row_bytes = min(filter(None, (each.max_row_bytes for each in (model, *job.inputs))), default=None)
+        return replace(model, plan_fit=max(each.plan_fit for each in job.inputs), max_row_bytes=max_row_bytes)
 
     def apply_inspection(self, table: TableView, result: BuildResult) -> TableView:
         models = (
@@ -128,6 +130,10 @@ class _RunningJob:
             sizes = request.table_row_count, len(request.schema.columns), result.window_row_count
             deletion_count = request.schema.deletion_count
             plan = PlanRecord(result.file, request.rows.end.tick, *sizes, result.max_window_row_count, deletion_count)
+            plan = replace(plan, max_row_bytes=request.max_bytes and request.max_bytes / request.table_row_count)
+            if previous := self.job.plan:  # The new plan may have its dictionaries.
+                count = table.plan.deletion_count if table.plan and table.plan.file.digest == previous.digest else 0
+                plan = replace(plan, deletion_count=count)
             if self.job.kind is JobKind.PLAN:
                 return replace(table, plan=plan)
             # After OPTIMIZE TABLE, no file should have a deleted value.
@@ -208,6 +214,7 @@ class Trainer:
         self._small_job_slots = asyncio.Semaphore(_MAX_PARALLEL_SMALL_JOB_COUNT)
         self._connected_node_ids: set[str] = set()  # Their last window job succeeded.
         self._host_count = 1
+        self._byte_limits: Mapping[str, int] = {}
 
     async def close(self) -> None:
         await cancel_tasks([*self._cancelled_tasks, *(running.task for running in self._list_jobs())])
@@ -284,7 +291,7 @@ class Trainer:
             self._cancel_jobs(self._tables.pop(table_id), lambda _: True)
         digests = {file.digest for file in manifest.iterate_files()} if self._announced_at_s else set()
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in digests}
-        self._host_count = self._context.topology.count_hosts()
+        self._host_count, self._byte_limits = self._context.topology.count_hosts(), byte_limits
         tick_node_ids = self._list_tick_nodes(manifest)
 
         def start_job(job: TrainingJob, policy: TrainingPolicy, node_id: str, job_id: str) -> None:
@@ -314,7 +321,7 @@ class Trainer:
             with state.record_scheduling_error(schema):
                 # A job need not wait until the gateways have prefetched the results of earlier ones.
                 table = replace(table, models=table.apply_upcoming_models())
-                policy = self._create_policy(schema, table, cut, byte_limits.get(table_id))
+                policy = self._create_policy(schema, table, cut)
                 for record in records:
                     is_reachable = (
                         record.node_id in self._context.topology.nodes and record.node_id not in self._suspects
@@ -387,10 +394,8 @@ class Trainer:
                 state.retries[kind].reset_failures()  # The work that failed is no longer needed.
         return jobs
 
-    def _create_policy(
-        self, schema: TableSchema, table: TableView, cut: Cut, max_bytes: int | None = None
-    ) -> TrainingPolicy:
-        retries = self._tables[schema.table_id].retries
+    def _create_policy(self, schema: TableSchema, table: TableView, cut: Cut) -> TrainingPolicy:
+        retries, max_bytes = self._tables[schema.table_id].retries, self._byte_limits.get(schema.table_id)
         row_limits = {kind: each.get_max_row_count(time.monotonic()) for kind, each in retries.items()}
         can_subtract = retries[JobKind.SUBTRACT].failure_count < 2  # Otherwise the remaining rows are fitted again.
         can_repair = get_active_formats().messages >= 2

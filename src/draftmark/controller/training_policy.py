@@ -20,6 +20,7 @@ MAX_WINDOW_AGE_US = 300_000_000
 # A job's merger is serial, so a table whose deltas have waited this long, and fill two windows, starts another job.
 MIN_OVERDUE_AGE_US, MAX_WINDOW_JOB_COUNT = 15_000_000, 3
 IDLE_INTERVAL_US = 5_000_000
+MAX_PLAN_WAIT_US = 30_000_000
 WINDOWS_PER_RETENTION = 8  # Rows outlive their retention by at most 1/8 of it.
 MIN_REBUILD_ROW_COUNT = 1_000_000  # Past this, a rebuild has no more rows than all newer models together.
 # Adding files copies them again, so only small ones are added: (files in a run, the most bytes of one job's inputs).
@@ -117,13 +118,21 @@ class TrainingPolicy:
         """Return the next jobs, or none once the rows through `optimize_tick` are in the windows of a settled plan."""
         if not (models := self.list_optimized_models(optimize_tick)):
             return []
-        if not (plan := self._get_settled_plan(min(optimize_tick, models[-1].rows.end.tick))):
+        plan = self._get_settled_plan(min(optimize_tick, models[-1].rows.end.tick))
+        if not plan or self._had_lower_budget(plan):
             return [self._create_plan_job(JobKind.SETTLED_PLAN, models)]
         return [
             _create_job(JobKind.OPTIMIZE, group, ModelKind.SETTLED, plan.file)
             for group in self._split_run(models, JobKind.OPTIMIZE, plan.max_window_row_count)
-            if len(group) > 1 or group[0].needs_rebuild or not _is_settled(group[0], plan)
+            if len(group) > 1
+            or group[0].needs_rebuild
+            or not _is_settled(group[0], plan)
+            or self._had_lower_budget(group[0])
         ]
+
+    def _had_lower_budget(self, record: PlanRecord | ModelRecord) -> bool:
+        row_bytes = record.max_row_bytes or math.inf
+        return OVERSIZE_RATIO * row_bytes * self.table.row_count < (self.max_bytes or math.inf)
 
     def count_settled_windows(self) -> int:
         """Return the number of files that OPTIMIZE TABLE is expected to build."""
@@ -209,9 +218,12 @@ class TrainingPolicy:
         if not plan or not plan.file.holders:
             return
         for run in _select_runs(runs, lambda model: model.kind is ModelKind.DELTA and self._is_readable(model.rows)):
-            is_unplanned = _count_rows(run) > plan.row_count or plan.column_count != len(self.schema.columns)
-            if is_unplanned and JobKind.PLAN in kinds:
-                continue
+            has_new_columns = plan.column_count != len(self.schema.columns)
+            if JobKind.PLAN in kinds and (has_new_columns or _count_rows(run) > plan.row_count):
+                # A fast load outgrows each plan while it is made, so the rows of the last one wait only so long.
+                is_overdue = self.cut.tick - run[0].rows.start.tick >= MAX_PLAN_WAIT_US and not has_new_columns
+                if not (run := tuple(each for each in run if is_overdue and each.rows.end.tick <= plan.tick)):
+                    continue
             max_row_count = min(plan.max_window_row_count, _SETTINGS.max_window_row_count)
             if typical := self._list_deltas_before_drift(run):
                 group = self._split_run(typical, JobKind.WINDOW, max_row_count)[0]

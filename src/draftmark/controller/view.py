@@ -143,6 +143,7 @@ class PlanRecord(msgspec.Struct, frozen=True):
     max_window_row_count: int
     deletion_count: int = 0  # The plan's dictionaries can have the values of later deletions.
     is_expired: bool = False  # The event times, sizes or texts of a window have left what the plan expects.
+    max_row_bytes: float | None = None  # As in `ModelRecord`.
 
 
 class JobRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -271,6 +272,12 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
         """Remove every plan and model file, so that both are made again from rows."""
         models = tuple(ModelRecord(each.rows, each.kind, None) for each in self.models)
         return msgspec.structs.replace(self, models=models, upcoming_models=(), jobs=(), plan=None, settled_plan=None)
+
+    def drop_obsolete_plans(self) -> "TableView":
+        """Remove the plans that were made only from dropped rows, whose values their dictionaries have."""
+        plans = {"plan": self.plan, "settled_plan": self.settled_plan}
+        obsolete = {name: None for name, plan in plans.items() if plan and plan.tick <= self.retained_tick}
+        return msgspec.structs.replace(self, **obsolete) if obsolete else self
 
     def refresh_plan(self, model: ModelRecord) -> ModelRecord:
         """Give the new `model` this view's reference to its plan, whose holders may have changed during its job."""

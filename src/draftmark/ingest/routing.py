@@ -22,6 +22,7 @@ from draftmark.process.kernel_cache import create_kernel_decorator
 MAX_IMBALANCE = 1.5
 TARGET_IMBALANCE = 1.3
 MAX_SPREAD_SLOT_COUNT = 4096
+_MAX_SPREAD_TARGET_COUNT = 100_000  # Of all slots. Each takes up to 5 bytes of a record, which has at most 1 MiB.
 # With `find_group_size`, these are part of the format: a retry must cut the same pieces.
 _MIN_FAN_OUT, _MIN_PIECE_ROW_COUNT = 16, 256
 _MAX_GROUP_SIZE = 256  # One byte of a piece's id selects the shard of each group.
@@ -89,7 +90,8 @@ def balance_map(routing_map: RoutingMap, slot_row_counts: np.ndarray) -> Routing
 
     Spreads only grow, so gateways that see different traffic converge instead of undoing each other's maps.
     """
-    if len(routing_map.spread_slots) > MAX_SPREAD_SLOT_COUNT:
+    spreads = routing_map.spread_slots
+    if len(spreads) > MAX_SPREAD_SLOT_COUNT or sum(map(len, spreads.values())) > _MAX_SPREAD_TARGET_COUNT:
         routing_map = msgspec.structs.replace(routing_map, spread_slots={})
     shard_ids = np.setdiff1d(routing_map.shard_ids, routing_map.excluded_shard_ids)
     slots = np.flatnonzero(slot_row_counts).astype(np.uint16)

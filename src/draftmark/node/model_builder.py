@@ -32,6 +32,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.fitting import drift, files, pilots
 from draftmark.model.fitting.consistency import InconsistentPartsError
+from draftmark.model.fitting.dictionary_limits import omit_new_texts
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.learned_controls import list_set_columns
 from draftmark.model.fitting.limits import FileLimits, choose_file_limits, reduce_grids, reduce_sample, scale_settings
@@ -208,6 +209,7 @@ class ModelBuilder:
                 return reports[0][0], _describe_file(request, shared, limits, _verify_row_count(request, *synopses))
             set_plans = report_format.derive_plan(shared, SETTINGS).stratum_sets
             total = merge_synopses(synopses, set_plans) if reports else None
+            total = total and omit_new_texts(total, shared.plan)
             return _finish_file(request, shared, limits, secrets.randbits(64), total)
 
         built = await self._compute(request, build_file)

@@ -20,6 +20,7 @@ _BUDGET_SHARE = 0.5  # Of the host's memory. The rest is for deltas, scans, repl
 _BUFFER_BYTES_PER_RAW_BYTE, _MAX_BUFFER_BYTES = 4, 256 << 20  # Of a task's decoded rows, or of its pilot sample.
 _BYTES_PER_VALUE = 24  # Three decoded copies.
 _MAX_VALUES_PER_ROW_VALUE = 0.3  # Of a file's sample and grids together.
+_PLAN_VALUES_PER_ROW_VALUE = 0.15  # Of the grids of a streaming plan, per value of the table.
 _MIN_TRIMMED_BYTES = 384 << 20  # After such a task, the free pages of the heap return to the system.
 _MAX_EXEMPT_BYTES = 64 << 20  # A task of this size never waits.
 
@@ -39,6 +40,10 @@ def estimate_task_bytes(request: BuildModelRequest, reporter_count: int = 1) -> 
     buffer_bytes = min(_BUFFER_BYTES_PER_RAW_BYTE * row_count * schema.raw_row_bytes, _MAX_BUFFER_BYTES)
     max_value_count = 0 if isinstance(request.job, BuildPlan) else MAX_SAMPLE_VALUE_COUNT + MAX_GRID_VALUE_COUNT // 2
     value_count = min(_MAX_VALUES_PER_ROW_VALUE * row_count * len(schema.columns), max_value_count)
+    if isinstance(request.job, BuildWindow):
+        # A few rows at scattered times fill the grids of the whole plan, in any report.
+        plan_value_count = _PLAN_VALUES_PER_ROW_VALUE * request.table_row_count * len(schema.columns)
+        value_count = max(value_count, min(plan_value_count, MAX_GRID_VALUE_COUNT))
     return buffer_bytes + int(_BYTES_PER_VALUE * value_count) + MEMORY_BYTES_PER_KEY * key_count
 
 

@@ -197,7 +197,9 @@ def write_checkpoint(
                 retained += purged
             if table_id not in failures:  # Or its attempts could use up the budget of every checkpoint.
                 purge_budget_s = deadline_s - time.monotonic()
-        elif (compacted := select_compaction(retained, dropped_tick)) and COMPACTION_LOCK.acquire(blocking=False):
+        is_purged = not any(segment.select_tombstones(tombstones) for segment in retained)
+        compacted = select_compaction(retained, dropped_tick) if is_purged else None
+        if compacted and COMPACTION_LOCK.acquire(blocking=False):
             try:
                 intermediate_files += [segment.file for segment in retained[compacted]]
                 with _record_failure("compaction", schema, failures):

@@ -7,6 +7,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.catalog.schema import TableSchema
+from draftmark.model.fitting.plan import Plan
+from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.model.synopsis.structure import Structure
 
@@ -15,6 +17,7 @@ MAX_MEAN_TEXT_BYTES = 64  # Shorter texts stay in a sample, whose rows bound the
 # Several times the limits of a report, since the values of a plan's rows may grow with them.
 MAX_LISTED_VALUE_COUNT = 1 << 19
 MAX_PAIR_COUNT = 2_000_000
+_MAX_NEW_TEXT_BYTES = 2 << 20  # Of one delta.
 _MAX_TOTAL_BYTES = 4 * MAX_DICTIONARY_BYTES  # Of all columns with a stratum set or long texts.
 
 
@@ -64,19 +67,41 @@ def limit_dictionaries(synopsis: Synopsis) -> Synopsis:
         sets, columns = {each.columns: each for each in synopsis.stratum_sets}, synopsis.sample.columns
         name = find_oversized_column(synopsis.schema, synopsis.dictionaries, sets, columns)
         kept = {
-            key: each
+            key
             for key, each in sets.items()
             if name not in key and (len(key) < 2 or sum(tier.codes.shape[1] for tier in each.tiers) <= MAX_PAIR_COUNT)
         }
         if name is None and len(kept) == len(sets):
             return synopsis
-        if (name,) not in sets:
-            columns = {key: values for key, values in columns.items() if key != name}
-        synopsis = compact_dictionaries(
-            replace(
-                synopsis,
-                stratum_sets=tuple(kept.values()),
-                sample=replace(synopsis.sample, columns=columns),
-                attained_sets=tuple(filter(kept.__contains__, synopsis.attained_sets)),
-            )
+        synopsis = _select_parts(synopsis, kept, [key for key in columns if key != name or (name,) in sets])
+
+
+def omit_new_texts(delta: Synopsis, plan: Plan) -> Synopsis:
+    """Omit each column with many long values that `plan` does not know, most of which have one row.
+
+    Gateways hold several ticks at once, so they cannot wait until such texts exceed the limits of a sum.
+    """
+    for name in delta.dictionaries.keys() - set(delta.schema.group_columns) if delta.sample.level else ():
+        values, known_count = delta.dictionaries[name], len(plan.dictionaries.get(name, ()))
+        new_values = values[known_count:]
+        if new_values.nbytes <= max(_MAX_NEW_TEXT_BYTES, MAX_MEAN_TEXT_BYTES * len(new_values)):
+            continue
+        sets = {each.columns: each for each in delta.stratum_sets}
+        if (name,) in sets:
+            _, codes, row_counts = count_strata(sets[name,])
+            if 2 * np.count_nonzero(row_counts[codes[0] >= known_count] == 1) > len(new_values):
+                columns = delta.sample.columns.keys() - {name}
+                delta = _select_parts(delta, [key for key in sets if name not in key], columns)
+    return delta
+
+
+def _select_parts(synopsis: Synopsis, sets: Collection[tuple[str, ...]], sampled_names: Collection[str]) -> Synopsis:
+    columns = {name: values for name, values in synopsis.sample.columns.items() if name in sampled_names}
+    return compact_dictionaries(
+        replace(
+            synopsis,
+            stratum_sets=tuple(each for each in synopsis.stratum_sets if each.columns in sets),
+            sample=replace(synopsis.sample, columns=columns),
+            attained_sets=tuple(each for each in synopsis.attained_sets if each in sets),
         )
+    )

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from draftmark.catalog.schema import TableSchema
 from draftmark.model.coding.synopsis_format import LOSSLESS, Precision, decode_synopsis, encode_synopsis
+from draftmark.model.fitting.dictionary_limits import omit_new_texts
 from draftmark.model.fitting.folding import fit_synopsis
 from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.messages import SharedPlan
@@ -91,6 +92,8 @@ def fit_report(
     plan = _add_new_columns(report_format.derive_plan(shared, settings), schema, shared, settings)
     max_excess = report_format.max_excess.divide_rows(report_format.host_count)
     synopsis = fit_synopsis(schema, plan, chunks, report_format.level, seed, max_excess)
+    if report_format.is_delta and report_format.level:
+        synopsis = omit_new_texts(synopsis, plan)
     is_lossless = report_format.is_delta or report_format.is_lossless
     precision = LOSSLESS if is_lossless else choose_precision(report_format.host_count, settings)
     return encode_under_plan(synopsis, shared, precision, seed)
