@@ -21,7 +21,7 @@ from draftmark.cluster import start_cluster, stop_cluster
 from draftmark.controller.view import AppliedDeletions, Cut, ModelKind, ModelRecord, RowRange, TableView, ViewManifest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.model_cache import ModelCache
-from draftmark.gateway.runs import building, planning, run_files, workers
+from draftmark.gateway.runs import building, dictionaries, planning, run_files, workers
 from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.model.coding.synopsis_format import LOSSLESS, encode_synopsis
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition
@@ -116,7 +116,8 @@ def assert_lane_counts(view, start, stop, predicate=And()):  # noqa: B008
     assert counts == dict(zip(*(each.to_pylist() for each in expected), strict=True))
 
 
-async def test_processes_build_each_run_once_and_delete_it_after_the_last_use(host):
+async def test_processes_build_each_run_once_and_delete_it_after_the_last_use(host, monkeypatch):
+    monkeypatch.setattr(dictionaries, "_MIN_SHARED_VALUE_COUNT", 1)
     caches, records = [host.start_process() for _ in range(3)], []
     for tick in range(3):
         records.append(host.create_record(tick, tick + 1))

@@ -11,6 +11,8 @@ import msgspec
 
 from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.liveness import LivenessMonitor
+from draftmark.controller.unloadable_models import UnloadableModels
+from draftmark.controller.view import ViewManifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.storage.model_files import FileReference
@@ -41,6 +43,20 @@ class FileAuditor:
         self._unreachable_since_s: dict[str, float] = {}
         self._repairs: dict[str, asyncio.Task[None]] = {}
         self._changes: dict[str, FileReference] = {}
+        self._unloadable_models = UnloadableModels()
+        self._discarded_digests: set[str] = set()
+
+    def discard_files(self, manifest: ViewManifest, digests: Collection[str]) -> bool:
+        """Treat the unloadable `digests` as lost, so gateways that have loaded them answer during their rebuild.
+
+        Return whether there are new changes.
+        """
+        files = self._unloadable_models.choose_discarded_files(manifest, digests, time.monotonic())
+        for file in files:
+            logger.error("a gateway cannot load a model with the file %s; rebuilding it from rows", file.digest)
+            self._discarded_digests.add(file.digest)
+            self._changes[file.digest] = msgspec.structs.replace(file, holders=())
+        return bool(files)
 
     def take_changes(self) -> dict[str, FileReference]:
         """Return, by digest, the references whose holders changed since the last call."""
@@ -51,6 +67,7 @@ class FileAuditor:
         try:
             for round_index in itertools.count():
                 files = list_files()
+                self._discarded_digests &= {file.digest for file in files}
                 await self._audit_files(files, includes_all_nodes=round_index % _ROUNDS_PER_FULL_AUDIT == 0)
                 await asyncio.sleep(AUDIT_INTERVAL_S)
         finally:
@@ -107,6 +124,8 @@ class FileAuditor:
             return has_zones and len(host_ids) >= min_node_count and len(set(host_ids)) >= min_host_count
 
         for file in files:
+            if file.digest in self._discarded_digests and (not file.holders or file.digest in self._changes):
+                continue
             holders = [
                 node_id for node_id in copies[file.digest] if file.holders or node_id not in self._unreachable_since_s
             ]

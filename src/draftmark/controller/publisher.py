@@ -29,6 +29,7 @@ from draftmark.controller.model_messages import (
 from draftmark.controller.recovery import OFFER_MANIFEST, TableRecords, recount_rows
 from draftmark.controller.retention import RowReclaimer
 from draftmark.controller.table_updater import TableUpdater
+from draftmark.controller.unloadable_models import REPORT_UNLOADABLE_FILES
 from draftmark.controller.view import (
     RECOVERY_VIEW_KEY,
     VIEW_KEY,
@@ -110,6 +111,7 @@ class Publisher:
         self._context.rpc_server.register(LIST_EARLIER_GATEWAYS, self._list_earlier_gateways)
         self._context.rpc_server.register(REPORT_DEMAND, self._updater.record_demands)
         self._context.rpc_server.register(OFFER_MANIFEST, self._accept_manifest)
+        self._context.rpc_server.register(REPORT_UNLOADABLE_FILES, self._discard_files)
         clock_sampling = asyncio.create_task(self._clock.run_samples())
         try:
             while True:
@@ -131,6 +133,7 @@ class Publisher:
         finally:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
             self._context.rpc_server.unregister(OFFER_MANIFEST)
+            self._context.rpc_server.unregister(REPORT_UNLOADABLE_FILES)
             self._context.rpc_server.unregister(REPORT_DEMAND)
             self._context.rpc_server.unregister(LIST_EARLIER_GATEWAYS)
             self._shard_client.close()
@@ -210,6 +213,11 @@ class Publisher:
     async def _accept_manifest(self, content: bytes) -> Empty:
         if not self._tick and compute_digest(content) == self._loading_digest:
             self._offered_manifest = decode_manifest(memoryview(content))
+        return Empty()
+
+    async def _discard_files(self, digests: list[str]) -> Empty:
+        if self._auditor.discard_files(self._manifest, set(digests)):
+            self._expedite_tick()
         return Empty()
 
     async def _recover_manifest(self) -> tuple[int, ViewManifest]:

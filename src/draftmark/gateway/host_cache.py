@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from draftmark.concurrency.tasks import wait_for_result
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.storage.host_slots import hold_slot
@@ -26,8 +27,9 @@ _LOCK_TIMEOUT_S = 0.5  # For a file of no size.
 _LOCK_BYTES_PER_S, _MAX_EXTRA_LOCK_S = 100_000_000, 4.5  # Taking over a large file wastes more work.
 _MAX_PARALLEL_DOWNLOAD_COUNT = 16
 _THREAD_COUNT = 4
-_MIN_LARGE_BYTES = 32 << 20  # Its disk accesses have no timeout, and its downloads are spread over its holders.
+_MIN_LARGE_BYTES = 32 << 20  # It never bypasses the disk, and its downloads are spread over its holders.
 _CACHE_TIMEOUT_S = 0.7  # For one disk access to a file of no size. After it, the file stays in memory.
+_LARGE_FILE_TIMEOUT_FACTOR = 7  # Each process that times out keeps a copy, so a large file waits longer.
 _MIN_CACHE_BYTES_PER_S = 10_000_000
 _CACHE_BYPASS_S = 10.0
 _RELEASE_DELAY_S = 0.1  # By then, no other reference to a written buffer remains.
@@ -51,21 +53,20 @@ class HostCache:
             executor.shutdown(wait=False)
 
     async def access_disk(self, size_bytes: int, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        """Raise OSError if the disk fails or, unless `size_bytes` is large, if it is or has just been slow."""
-        timeout_s = _compute_timeout_s(size_bytes)
-        if timeout_s and time.monotonic() < self._bypass_until_s:
+        """Raise OSError if the disk fails, is slow or, unless `size_bytes` is large, has just been slow."""
+        if self._is_bypassed(size_bytes):
             raise OSError("the cache directory is bypassed after a timeout")
+        timeout_s = _get_latency_limit_s(size_bytes) + size_bytes / _MIN_CACHE_BYTES_PER_S
+        access = self._executors[size_bytes >= _MIN_LARGE_BYTES].submit(function, *arguments)
         try:
-            async with asyncio.timeout(timeout_s):
-                executor = self._executors[timeout_s is None]
-                return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
+            return await wait_for_result(asyncio.wrap_future(access), timeout_s)
         except TimeoutError:
             self._bypass_disk()
             raise
 
     async def retain_files(self, store: ModelFileStore, *arguments: Any) -> None:
         with contextlib.suppress(OSError):
-            await self.access_disk(_MIN_LARGE_BYTES, store.retain_files, *arguments)
+            await asyncio.get_running_loop().run_in_executor(self._executors[True], store.retain_files, *arguments)
 
     async def retain_model_files(self, digests: Collection[str]) -> None:
         await self.retain_files(self._model_files, digests, FILE_GRACE_PERIOD_S)
@@ -84,8 +85,9 @@ class HostCache:
         `size_bytes` may be a guess. Only disk accesses time out. If a slow `produce` did, every process of an
         overloaded host would repeat it.
         """
-        content, timeout_s, path = None, _compute_timeout_s(size_bytes), store.get_path(key)
-        if timeout_s and time.monotonic() < self._bypass_until_s:
+        content, path = None, store.get_path(key)
+        timeout_s = _get_latency_limit_s(size_bytes) + min(size_bytes, _MIN_LARGE_BYTES) / _MIN_CACHE_BYTES_PER_S
+        if self._is_bypassed(size_bytes):
             with contextlib.suppress(DraftmarkError):
                 return await produce()
             self._bypass_until_s = 0.0  # The cache may have what no node serves.
@@ -110,6 +112,9 @@ class HostCache:
         with contextlib.suppress(RuntimeError):  # After `close`.
             self._executors[True].submit(buffers.clear)
 
+    def _is_bypassed(self, size_bytes: int) -> bool:
+        return size_bytes < _MIN_LARGE_BYTES and time.monotonic() < self._bypass_until_s
+
     def _bypass_disk(self) -> None:
         self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S
 
@@ -131,5 +136,5 @@ def _prepare_path(path: Path) -> bool:
     return is_present
 
 
-def _compute_timeout_s(size_bytes: int) -> float | None:
-    return _CACHE_TIMEOUT_S + size_bytes / _MIN_CACHE_BYTES_PER_S if size_bytes < _MIN_LARGE_BYTES else None
+def _get_latency_limit_s(size_bytes: int) -> float:
+    return _CACHE_TIMEOUT_S * (_LARGE_FILE_TIMEOUT_FACTOR if size_bytes >= _MIN_LARGE_BYTES else 1)

@@ -96,6 +96,7 @@ class LoadedManifest:
     tables: dict[str, TableModels] = field(default_factory=dict)  # By table id, once all of a table's files are open.
     partial_tables: dict[str, TableModels] = field(default_factory=dict)  # They lack rows with known `time_limits`.
     loading_table_ids: set[str] = field(default_factory=set)
+    failed_table_ids: set[str] = field(default_factory=set)  # They lack a file that this process has failed to load.
     is_released: bool = False  # A later view has replaced it.
     # Each query needs these several times. By table id.
     model_schemas: dict[str, tuple[TableSchema, TableSchema]] = field(default_factory=dict)  # After the input.
@@ -144,6 +145,15 @@ class ServedView:
     def _lacks_own_models(self, table_id: str) -> bool:
         view = self._loaded.manifest.tables.get(table_id)
         return view is not None and (table_id not in self._loaded.tables or view.uncounted_start is not None)
+
+    def has_missing_models(self, table_id: str) -> bool:
+        """Return whether the table lacks a model that has failed to load or needs a rebuild, and is not only late."""
+        loaded = self._loaded
+        return any(
+            each in loaded.failed_table_ids or (view.rebuilding_row_count and not view.is_behind)
+            for each in (table_id, get_replaced_table_id(table_id))
+            if (view := loaded.manifest.tables.get(each)) and each not in loaded.tables
+        )
 
     def is_loading(self, table_id: str) -> bool:
         return not self._loaded.loading_table_ids.isdisjoint((table_id, get_replaced_table_id(table_id)))
@@ -246,6 +256,9 @@ class ServedView:
         records, (training_state, training_problem) = view.models, assess_training(view)
         if training_problem is None:
             training_state, training_problem = assess_training(self._get_replaced_view(schema.table_id))
+        if training_state in ("ok", "coarsened", "retraining") and self.has_missing_models(schema.table_id):
+            training_state = "rebuilding"
+            training_problem = "this gateway has failed to load a model, which is retried and then rebuilt from rows"
         table = self._loaded.tables.get(schema.table_id)
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
         model_bytes = sum(record.size_bytes for record in records)

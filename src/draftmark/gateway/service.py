@@ -521,7 +521,10 @@ class GatewayService:
         if reason := self._find_unready_reason(lists_nodes):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, reason)
         nodes = self._health.list_impaired_nodes() if lists_nodes else []
-        return {"ready": True, "impaired_nodes": nodes} if nodes else {"ready": True}
+        # Other tables and inserts are still served, and other gateways usually lack the same models.
+        table_count = len(self._view_cache.list_unavailable_tables())
+        details = {"impaired_nodes": nodes, "unavailable_table_count": table_count}
+        return {"ready": True} | {name: value for name, value in details.items() if value}
 
     def _find_unready_reason(self, lists_nodes: bool = True) -> str | None:
         if not self._catalog.has_read_lease():

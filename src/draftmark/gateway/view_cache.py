@@ -16,6 +16,7 @@ from draftmark.catalog.ticks import format_watermark
 from draftmark.concurrency.tasks import Signal, cancel_tasks, restart_on_failure, wait_for_first_success
 from draftmark.controller.model_messages import ControllerReport, GatewayReport
 from draftmark.controller.recovery import OFFER_MANIFEST
+from draftmark.controller.unloadable_models import REPORT_UNLOADABLE_FILES
 from draftmark.controller.view import VIEW_KEY, ModelKind, ViewRecord, decode_view, encode_view
 from draftmark.coordinator.base import Coordinator, VersionedValue
 from draftmark.coordinator.context import ProcessContext
@@ -230,6 +231,11 @@ class ViewCache:
                 message = f'the deletion from "{schema.name}" did not finish within timeout_ms; it continues'
                 raise DraftmarkError(ErrorCode.TIMEOUT, message)
 
+    def list_unavailable_tables(self) -> list[str]:
+        """Return the names of the tables whose estimates are refused until a model is rebuilt, or a load is retried."""
+        tables = self._context.topology.tables.values() if self._loaded else ()
+        return [schema.name for schema in tables if self.latest_rows.has_missing_models(schema.table_id)]
+
     def get_status(self) -> dict[str, float]:
         tables = self._loaded.manifest.tables.values() if self._loaded else ()
         models = [model for table in tables for model in table.models]
@@ -297,10 +303,13 @@ class ViewCache:
 
     def _handle_response(self, response: ControllerReport) -> None:
         self.has_busy_gateway = response.has_busy_gateway
+        controller = self._context.topology.controller
+        if controller is not None and (digests := list(self._models.list_unloadable_digests())):
+            self._context.rpc_client.send(controller.address, REPORT_UNLOADABLE_FILES, digests)
         if response.staged_manifest is not None:
             self._staged = response.staged_manifest
             self._has_work.set()
-        elif self._loaded is not None and (controller := self._context.topology.controller) is not None:
+        elif self._loaded is not None and controller is not None:
             self._context.rpc_client.send(controller.address, OFFER_MANIFEST, encode_view(self._loaded.manifest))
         for table_id, (failed_tick, error) in response.optimize_errors.items():
             for demand in self._demands:

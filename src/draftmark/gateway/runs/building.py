@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from draftmark.model.fitting.dictionary_limits import limit_dictionaries
 from draftmark.model.fitting.merging import merge_synopses
 from draftmark.model.fitting.messages import decode_plan
 from draftmark.model.fitting.policy import choose_settled_budget
+from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.fitting.settings import FittingSettings
 from draftmark.model.fitting.size_limits import limit_sample
 from draftmark.model.synopsis.parts import Synopsis
@@ -30,6 +32,7 @@ _STORED_VALUE_BYTES = 10  # Of a grid's value, with its share of the prefix sums
 _GRID_SHARE = 0.3  # Of a run that needs reducing.
 _MIN_VALUE_COUNT = 100_000
 _MAX_LAYOUT_COUNT = 3
+_MIN_COMPACTED_VALUE_COUNT = 1 << 15
 _MAX_EXTRA_OCTAVE_COUNT = 2  # Beyond the thinning that would fit a sample without rows of probability 1.
 
 _decode_cached_plan = functools.lru_cache(4)(decode_plan)
@@ -63,6 +66,26 @@ def _estimate_row_bytes(synopsis: Synopsis) -> float:
 def _count_values(synopsis: Synopsis) -> int:
     tiers = (tier for stratum_set in synopsis.stratum_sets for tier in stratum_set.tiers)
     return sum(grid.values.size for tier in tiers for grid in (tier.totals, tier.bins) if grid)
+
+
+def _drop_unused_values(synopsis: Synopsis, name: str) -> Synopsis:
+    """A dictionary starts with that of its plan, which may have far more values than a tick has rows."""
+    values, sets = synopsis.dictionaries[name], {each.columns: each for each in synopsis.stratum_sets}
+    if (name,) not in sets or len(values) < _MIN_COMPACTED_VALUE_COUNT:
+        return synopsis
+    binned_count = next((each.edges[-1] for each in synopsis.structure.columns if each.column == name), 1)
+    is_used, sample = np.arange(len(values)) < binned_count, synopsis.sample
+    is_used[count_strata(sets[name,]).codes[0]] = True
+    if 2 * np.count_nonzero(is_used) > len(values):
+        return synopsis
+    code_map = np.cumsum(is_used, dtype=np.int32) - 1
+    for columns in (columns for columns in sets if name in columns):
+        is_own = np.array([[each == name] for each in columns])
+        tiers = [replace(t, codes=np.where(is_own, code_map[t.codes * is_own], t.codes)) for t in sets[columns].tiers]
+        sets[columns] = replace(sets[columns], tiers=tuple(tiers))
+    sample = replace(sample, columns=sample.columns | {name: pa.array(code_map[sample.columns[name].to_numpy()])})
+    dictionaries = synopsis.dictionaries | {name: values.filter(is_used)}
+    return replace(synopsis, dictionaries=dictionaries, stratum_sets=tuple(sets.values()), sample=sample)
 
 
 class _RunBuilder:
@@ -99,7 +122,7 @@ class _RunBuilder:
         if len(set(plan_indices)) > 1:  # The sum has a tier for each combination of the plans' resolutions.
             budget = choose_settled_budget(synopsis.schema, synopsis.row_count, _SETTINGS)
             synopsis = coarsen_grids(synopsis, budget.value_count, _SETTINGS)
-        return synopsis
+        return functools.reduce(_drop_unused_values, synopsis.dictionaries, synopsis)
 
     def _reduce_synopsis(self, synopsis: Synopsis, max_bytes: float) -> Synopsis:
         """Return a synopsis whose layout is estimated to have at most `max_bytes`."""

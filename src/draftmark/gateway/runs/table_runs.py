@@ -9,70 +9,38 @@ import contextlib
 import logging
 import time
 import weakref
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from typing import Any, TypeVar
+from collections.abc import Collection, Sequence
 
 from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.view import ModelKind, join_ranges
-from draftmark.errors import DraftmarkError
-from draftmark.gateway.host_cache import HostCache
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.runs.building import BuildRequest
-from draftmark.gateway.runs.planning import Job, TableFiles, estimate_run_bytes
+from draftmark.gateway.runs.failures import FailureWeight, FileFailures
+from draftmark.gateway.runs.planning import Job, Span, TableFiles, estimate_run_bytes
 from draftmark.gateway.runs.run_files import (
     Listing,
     Run,
-    RunDirectory,
     RunInfo,
-    append_trailer,
     format_key,
-    unpack_body,
 )
-from draftmark.gateway.runs.workers import WorkerPool
-from draftmark.model.container import list_file_parts
-from draftmark.model.estimation.table_view import MergedDictionary, unite_listed_dictionaries
+from draftmark.gateway.runs.run_store import RunStore
+from draftmark.gateway.runs.workers import BuildError
 from draftmark.process.stage_timer import StageTimer
-from draftmark.storage.model_files import FileReference, compute_digest
+from draftmark.storage.model_files import FileReference
 
 logger = logging.getLogger(__name__)
 
-ResultT = TypeVar("ResultT")
-
-_WORKER_COUNT = 4  # Of each size class, so that a tick never waits for a long build.
 _MIN_LONG_COST_S = 1.0
 _TAKEOVER_DELAY_S = 0.02  # A process that has not built lately yields to one that has a running worker.
 _RECENT_BUILD_S = 10.0
-
-
-class RunStore:
-    """What the tables of one process share."""
-
-    def __init__(self, cache: HostCache, directory: Path) -> None:
-        self.cache, self.directory, self.workers = cache, RunDirectory(directory), WorkerPool()
-        # By whether a build is long.
-        self.executors = [ThreadPoolExecutor(2 * _WORKER_COUNT, "model-runs") for _ in range(2)]
-        self.build_slots = [asyncio.Semaphore(_WORKER_COUNT) for _ in range(2)]
-        self.built_at_s = self.yielded_at_s = -_RECENT_BUILD_S
-
-    def close(self) -> None:
-        self.workers.stop_workers(0)
-        for executor in self.executors:
-            executor.shutdown(wait=False)
-
-    async def run_in_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        return await asyncio.get_running_loop().run_in_executor(self.executors[False], function, *arguments)
-
-    async def release_unused(self) -> None:
-        self.workers.stop_workers()
-        await self.cache.retain_files(self.directory)
 
 
 class TableRuns:
     """A run stays mapped, and its file stays on disk, while something refers to its `Run`."""
 
     def __init__(self, store: RunStore, table_id: str) -> None:
-        self.failed_digests: set[str] = set()  # Of the model files whose last download or build has failed.
+        self.failures = FileFailures()
+        self._merge_failures = FileFailures()  # Of the files of a failed build of several.
         self._store, self._table_id = store, table_id
         self._listing = Listing({}, [])
         self._mapped = weakref.WeakValueDictionary[str, Run]()
@@ -80,6 +48,18 @@ class TableRuns:
 
     async def close(self) -> None:
         await cancel_tasks([task for _, task in self._builds.values()])
+
+    def has_failures(self) -> bool:
+        return bool(self.failures.digests or self._merge_failures.digests)
+
+    def retain_failures(self, digests: Collection[str]) -> None:
+        for failures in (self.failures, self._merge_failures):
+            failures.forget_failures([digest for digest in failures.digests if digest not in digests])
+
+    def is_in_backoff(self, files: TableFiles, span: Span) -> bool:
+        records = files.records[span.start : span.stop] if self.has_failures() else ()
+        digests = [file.digest for record in records for file in record.list_files()]
+        return self.failures.is_in_backoff(digests) or self._merge_failures.is_in_backoff(digests)
 
     async def refresh_listing(self) -> None:
         store = self._store
@@ -124,11 +104,32 @@ class TableRuns:
             jobs = files.plan_serving(self.list_runs(), tick, max_inline_cost_s)
             if (runs := await self.map_runs([info for job in jobs for info in job.span.runs])) is not None:
                 break
-        builds = [self.start_build(files, job) for job in jobs if not job.span.runs]
-        if builds:
-            await asyncio.wait(builds)
-        built, mapped = iter(builds), iter(runs)
-        return [run for job in jobs for run in [next(mapped) for _ in job.span.runs] or [next(built).result()]]
+        built, mapped = iter(await self._build_all(files, [job for job in jobs if not job.span.runs])), iter(runs)
+        return [run for job in jobs for run in [next(mapped) for _ in job.span.runs] or next(built)]
+
+    async def _build_all(self, files: TableFiles, jobs: Sequence[Job]) -> list[list[Run]]:
+        """Finish all jobs before raising an error, so that one attempt finds every file that fails."""
+        builds = [self.finish_build(files, job, self.start_build(files, job)) for job in jobs]
+        all_runs = []
+        for result in await asyncio.gather(*builds, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            all_runs.append(result)
+        return all_runs
+
+    async def finish_build(self, files: TableFiles, job: Job, build: asyncio.Task[Run]) -> list[Run]:
+        """After a failed `build` of several files, build each half, which also finds a file that fails by itself."""
+        start, stop, _ = job.span
+        try:
+            return [await asyncio.shield(build)]
+        except BuildError as error:
+            if stop == start + 1:
+                raise
+            logger.warning("building a run of %d files in two halves: %s", stop - start, error)
+        self._merge_failures.record_failure(files.digests[start:stop], FailureWeight.UNKNOWN)
+        middle = (start + stop) // 2
+        halves = [Job(span, job.max_bytes // 2) for span in (Span(start, middle), Span(middle, stop))]
+        return [run for runs in await self._build_all(files, halves) for run in runs]
 
     def start_build(self, files: TableFiles, job: Job) -> asyncio.Task[Run]:
         start, stop, _ = job.span
@@ -150,12 +151,16 @@ class TableRuns:
 
         async def build_run() -> memoryview:
             nonlocal is_builder
+            if self.failures.is_in_backoff(info.digests, FailureWeight.UNKNOWN):
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, "a model file has just failed to load, and will be retried")
             is_builder, contents = True, await gather_or_cancel(map(self._read_model_file, references))
             timer.end_stage("fetch")
             try:
                 return await store.workers.build_run(store.executors[is_long], request, contents, cost_s)
-            except Exception:
-                self.failed_digests.update(info.digests)
+            except BuildError as error:
+                if len(records) == 1:
+                    weight = FailureWeight.UNKNOWN if error.retryable else FailureWeight.EXCEPTION
+                    self.failures.record_failure(info.digests, weight)
                 raise
             finally:
                 timer.end_stage("build")
@@ -171,7 +176,7 @@ class TableRuns:
             timer.log_stages("write", bytes=files.count_file_bytes(job.span))
         else:
             store.yielded_at_s = time.monotonic()
-        self.failed_digests.difference_update(reference.digest for reference in references)
+        self.failures.forget_failures(reference.digest for reference in references)
         run = self._mapped[info.name] = await store.run_in_thread(Run, content)
         return run
 
@@ -179,18 +184,5 @@ class TableRuns:
         try:
             return await self._store.cache.read_model_file(reference)
         except DraftmarkError:
-            self.failed_digests.add(reference.digest)
+            self.failures.record_failure([reference.digest], FailureWeight.DOWNLOAD)
             raise
-
-    async def load_dictionaries(self, runs: Sequence[Run]) -> dict[str, MergedDictionary]:
-        """Return the united dictionaries of `runs`, which one process of the host computes."""
-        store, synopses = self._store, [run.stored for run in runs]
-        if len(runs) < 2:
-            return await store.run_in_thread(unite_listed_dictionaries, synopses)
-
-        def pack_dictionaries() -> memoryview:
-            return memoryview(b"".join(append_trailer(list_file_parts(unite_listed_dictionaries(synopses)), None)))
-
-        key = format_key(self._table_id, compute_digest(b"".join(run.checksum for run in runs)) + ".dictionaries")
-        content = await store.cache.get_file(store.directory, key, 0, lambda: store.run_in_thread(pack_dictionaries))
-        return await store.run_in_thread(unpack_body, content, dict[str, MergedDictionary])

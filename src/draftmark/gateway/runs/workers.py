@@ -15,7 +15,7 @@ import time
 import traceback
 from collections.abc import Sequence
 from concurrent.futures import Executor
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import msgspec
 import numpy as np
@@ -30,9 +30,19 @@ logger = logging.getLogger(__name__)
 
 _LENGTH = struct.Struct("<Q")
 _IDLE_TIMEOUT_S = 30.0
+_START_TIMEOUT_S = 1.0
 _TIMEOUTS = (2.0, 20), (60.0, 100)  # Of each attempt: seconds, and a multiple of the build's predicted cost.
 
 _fork_server: socket.socket | None = None
+
+
+class BuildError(DraftmarkError):
+    """The build raised an exception (INTERNAL), or its workers died or timed out (UNAVAILABLE)."""
+
+
+class _Worker(NamedTuple):
+    connection: socket.socket
+    process_id: int
 
 
 def _send_frame(connection: socket.socket, *parts: Buffer) -> None:
@@ -59,6 +69,8 @@ def _serve_request(connection: socket.socket) -> None:
     contents = [_receive_frame(connection) for _ in range(content_count)]
     try:
         parts = build_run(request, contents)
+    except MemoryError:  # As after an OOM kill, the files need not be the cause.
+        raise
     except Exception:
         _send_frame(connection, traceback.format_exc().encode())
     else:
@@ -70,6 +82,7 @@ def _run_worker(connection: socket.socket) -> NoReturn:
     try:
         with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
             file.write("1000")  # Its loss costs the least.
+        connection.sendall(_LENGTH.pack(os.getpid()))
         while True:
             _serve_request(connection)
     finally:
@@ -104,7 +117,7 @@ def start_fork_server() -> None:
     connection.close()
 
 
-def _start_worker() -> socket.socket | None:
+def _request_worker() -> socket.socket | None:
     """Return None if this process has no fork server, or if that has died."""
     if _fork_server is None:
         return None
@@ -119,25 +132,71 @@ def _start_worker() -> socket.socket | None:
     return connection
 
 
+async def _await_worker(connection: socket.socket) -> _Worker | None:
+    """Return None if the fork has failed."""
+    connection.setblocking(False)
+    try:
+        greeting = await asyncio.get_running_loop().sock_recv(connection, _LENGTH.size)
+    except BaseException:
+        connection.close()
+        raise
+    if not greeting:
+        connection.close()
+        return None
+    connection.setblocking(True)
+    return _Worker(connection, _LENGTH.unpack(greeting)[0])
+
+
 def _call_worker(connection: socket.socket, request: BuildRequest, contents: Sequence[Buffer]) -> memoryview:
     for frame in (msgspec.msgpack.encode((request, len(contents))), *contents):
         _send_frame(connection, frame)
     if message := _receive_frame(connection):
-        raise DraftmarkError(ErrorCode.INTERNAL, f"building a run failed: {bytes(message).decode()}")
+        raise BuildError(ErrorCode.INTERNAL, f"building a run failed: {bytes(message).decode()}")
     return _receive_frame(connection)
 
 
 def _build_in_thread(request: BuildRequest, contents: Sequence[Buffer]) -> memoryview:
-    return memoryview(b"".join(build_run(request, contents)))
+    try:
+        return memoryview(b"".join(build_run(request, contents)))
+    except Exception as error:
+        code = ErrorCode.UNAVAILABLE if isinstance(error, MemoryError) else ErrorCode.INTERNAL
+        raise BuildError(code, f"building a run failed: {traceback.format_exc()}") from None
 
 
 class WorkerPool:
     def __init__(self) -> None:
-        self._idle_workers: list[tuple[socket.socket, float]] = []  # With the time of their last use, ascending.
+        self._idle_workers: list[tuple[_Worker, float]] = []  # With the time of their last use, ascending.
+        self._late_starts: set[asyncio.Task[_Worker | None]] = set()  # While there is one, threads build the runs.
+
+    def close(self) -> None:
+        self.stop_workers(0)
+        for start in self._late_starts:
+            start.cancel()
 
     def stop_workers(self, min_idle_s: float = _IDLE_TIMEOUT_S) -> None:
         while self._idle_workers and time.monotonic() - self._idle_workers[0][1] >= min_idle_s:
-            self._idle_workers.pop(0)[0].close()
+            self._idle_workers.pop(0)[0].connection.close()
+
+    async def _start_worker(self) -> _Worker | None:
+        """Return None if the fork server is absent, dead or paused."""
+        if self._late_starts or not (connection := _request_worker()):
+            return None
+        start = asyncio.create_task(_await_worker(connection))
+        try:
+            await asyncio.wait([start], timeout=_START_TIMEOUT_S)
+        finally:
+            if not start.done():
+                self._late_starts.add(start)
+                start.add_done_callback(self._finish_late_start)
+        if start.done():
+            return None if start.exception() else start.result()
+        logger.warning("building runs in threads, because the fork server is silent for %g s", _START_TIMEOUT_S)
+        return None
+
+    def _finish_late_start(self, start: asyncio.Task[_Worker | None]) -> None:
+        self._late_starts.remove(start)
+        if not (start.cancelled() or start.exception()) and (worker := start.result()):
+            self._idle_workers.append((worker, time.monotonic()))
 
     async def build_run(
         self, executor: Executor, request: BuildRequest, contents: Sequence[Buffer], cost_s: float
@@ -145,19 +204,23 @@ class WorkerPool:
         """A thread of `executor` waits for the worker. A worker that dies or times out is replaced once."""
         loop = asyncio.get_running_loop()
         for attempt, (min_timeout_s, timeout_factor) in enumerate(_TIMEOUTS):
-            may_reuse, timeout_s = not attempt, min_timeout_s + timeout_factor * cost_s
-            if not (connection := self._idle_workers.pop()[0] if may_reuse and self._idle_workers else _start_worker()):
+            may_reuse, timeout_s = not attempt and self._idle_workers, min_timeout_s + timeout_factor * cost_s
+            if not (worker := self._idle_workers.pop()[0] if may_reuse else await self._start_worker()):
                 return await loop.run_in_executor(executor, _build_in_thread, request, contents)
+            connection = worker.connection
             call = executor.submit(_call_worker, connection, request, contents)
             try:
                 content = await wait_for_result(asyncio.wrap_future(call), timeout_s)
             except BaseException as error:
+                if isinstance(error, TimeoutError) and call.running():  # It is connected, so the id is still its own.
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(worker.process_id, signal.SIGKILL)
                 connection.shutdown(socket.SHUT_RDWR)
                 call.add_done_callback(lambda _, close=connection.close: close())  # type: ignore[misc]
                 if not isinstance(error, OSError):
                     raise
                 logger.warning("a worker that builds runs has failed: %r", error)
             else:
-                self._idle_workers.append((connection, time.monotonic()))
+                self._idle_workers.append((worker, time.monotonic()))
                 return content
-        raise DraftmarkError(ErrorCode.UNAVAILABLE, "two workers died or timed out while building a run")
+        raise BuildError(ErrorCode.UNAVAILABLE, "two workers died or timed out while building a run")

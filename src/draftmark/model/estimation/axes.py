@@ -116,7 +116,7 @@ class CategoryAxis:
         if any(type(key) is not ColumnKey for key in keys):
             raise build_needs_exact_error(f'models do not divide group column "{name}" into buckets')
         self._view, self.name, self._dictionary = view, name, view.get_dictionary(name)
-        self.size = len(self._dictionary.values)
+        self.size = self._dictionary.count_values()
 
     def count_rows(self, index: int, conditions: Conditions) -> np.ndarray:
         """Return at least the rows of the synopsis `index` that pass `conditions`, by position."""
@@ -132,7 +132,9 @@ class CategoryAxis:
         return self._dictionary.code_maps[index].take(rows.columns[self.name].codes.take(row_indices))
 
     def build_labels(self, key: GroupKey, positions: np.ndarray) -> pa.Array:
-        return _ARRAY_TAKE.call([self._dictionary.values, wrap_values(np.ascontiguousarray(positions, np.int64))])
+        if len(parts := self._dictionary.parts) > 1:
+            return self._dictionary.take_values(positions)
+        return _ARRAY_TAKE.call([parts[0], wrap_values(np.ascontiguousarray(positions, np.int64))])
 
 
 class NumberAxis:

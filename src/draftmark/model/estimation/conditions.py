@@ -77,17 +77,17 @@ def _find_hulls(predicate: Predicate) -> dict[str, Predicate]:
     }
 
 
-def _locate_texts(view: SynopsisView, name: str) -> tuple[int, int]:
-    """Return the addresses of the offsets and of the bytes of a dictionary."""
-    _, offsets, content = (values := view.get_dictionary(name).values).buffers()
-    return offsets.address + 4 * values.offset, content.address if content else 0
+def _locate_texts(view: SynopsisView, name: str, part_index: int) -> tuple[int, int]:
+    """Return the addresses of the offsets and of the bytes of one part of a dictionary, after the NULL."""
+    _, offsets, content = (values := view.get_dictionary(name).parts[part_index]).buffers()
+    return offsets.address + 4 * (values.offset + (part_index == 0)), content.address if content else 0
 
 
 @compile_hot_kernel
 def _mark_text(offsets_address: int, content_address: int, text: bytes, is_match: bool, mask: np.ndarray) -> None:
     """Set the item of `mask` for `text` to `is_match`, if the dictionary has it."""
     offsets = view_array(offsets_address, np.int32, (len(mask) + 1,))
-    for code in range(1, len(mask)):
+    for code in range(len(mask)):
         if offsets[code + 1] - offsets[code] == len(text):
             value, length = view_array(content_address + offsets[code], np.uint8, (len(text),)), 0
             while length < len(text) and value[np.uint64(length)] == text[length]:
@@ -98,21 +98,28 @@ def _mark_text(offsets_address: int, content_address: int, text: bytes, is_match
 
 
 def _match_dictionary(view: SynopsisView, name: str, condition: Predicate) -> np.ndarray:
-    dictionary = view.get_dictionary(name).values
+    if len(parts := view.get_dictionary(name).parts) == 1:
+        return _match_part(view, name, condition, 0, parts[0])
+    return np.concatenate([_match_part(view, name, condition, *item) for item in enumerate(parts)])
+
+
+def _match_part(view: SynopsisView, name: str, condition: Predicate, part_index: int, values: pa.Array) -> np.ndarray:
     if not isinstance(condition, RangeCondition | TextCondition):
-        return match_rows(condition, pa.table({name: dictionary}))
-    mask = np.empty(len(dictionary), np.bool_)
+        return match_rows(condition, pa.table({name: values}))
+    mask, null_count = np.empty(len(values), np.bool_), int(part_index == 0)
     if (
         isinstance(condition, TextCondition)
         and condition.operator == "in"
         and len(condition.operands) <= _MAX_COMPARED_TEXT_COUNT
     ):
         mask.fill(condition.is_negated)
+        addresses = view.get_shared(_locate_texts, name, part_index)
         for text in condition.operands:
-            _mark_text(*view.get_shared(_locate_texts, name), text.encode(), not condition.is_negated, mask)
+            _mark_text(*addresses, text.encode(), not condition.is_negated, mask[null_count:])
     else:  # Arrow is much slower with a NULL, which has the first code.
-        mask[1:] = match_values(condition, dictionary.slice(1))
-    mask[0] = condition.matches_null
+        mask[null_count:] = match_values(condition, values.slice(null_count))
+    if null_count:
+        mask[0] = condition.matches_null
     return mask
 
 

@@ -59,7 +59,8 @@ def _find_key_groups(grouping: Grouping, sketches: SketchSet) -> np.ndarray:
     """Return the group of the key of each cell, or -1 if the query excludes that key."""
     if not (name := sketches.key_column):
         return np.zeros(len(sketches.cells), np.int64)
-    codes_by_key = {key: code for code, key in enumerate(grouping.view.get_dictionary(name).values.to_pylist())}
+    keys = pa.chunked_array(grouping.view.get_dictionary(name).parts).to_pylist()
+    codes_by_key = {key: code for code, key in enumerate(keys)}
     codes = np.array([codes_by_key.get(cell.key, -1) for cell in sketches.cells], np.int64)
     groups = grouping.find_groups(codes * bool(grouping.strides))
     mask = grouping.conditions.code_masks.get(name)

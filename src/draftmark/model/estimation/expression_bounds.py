@@ -112,7 +112,7 @@ class _Inputs:
         (name,) = collect_column_names(node)
         dictionary, mask = self._view.get_dictionary(name), self._conditions.code_masks.get(name)
         codes = dictionary.code_maps[self._index][self._stored.count_rows_by_code(name) > 0]
-        values = dictionary.values.take(codes if mask is None else codes[mask.take(codes)])
+        values = dictionary.take_values(codes if mask is None else codes[mask.take(codes)])
         values = values.view(pa.int64()) if pa.types.is_timestamp(values.type) else values
         node = replace_nodes(node, lambda each: Slot(0, each.type) if type(each) is TableColumn else None)
         frame = Frame([build_exact_interval(values)], len(values), is_certain=np.zeros(len(values), np.bool_))

@@ -62,7 +62,7 @@ def _count_values(category: np.ndarray, synopsis_index: int, passing_values: np.
     code_map, own_codes = get_code_maps(category[_CODE_MAPS], synopsis_index)
     count = len(code_map) * (category[_MASK] == 0)
     for value in passing_values:
-        count += own_codes[np.uint64(value)] >= 0
+        count += value < len(own_codes) and own_codes[np.uint64(value)] > 0
     return count if len(code_map) else -1
 
 
@@ -90,7 +90,7 @@ def _mark_strata(
     index, count = get_stratum_index(_get_record(candidate))[0], 0
     own_codes = get_code_maps(categories[candidate[_COLUMNS + column], _CODE_MAPS], candidate[_SYNOPSIS])[1]
     for value in values:
-        code = own_codes[np.uint64(value)]
+        code = own_codes[np.uint64(value)] - 1 if value < len(own_codes) else -1
         if code >= 0:
             start, stop = index.starts[column, code], index.starts[column, code + 1]
             count += stop - start

@@ -20,14 +20,29 @@ def collect_all_columns(aggregation: Aggregation) -> set[str]:
 
 
 class MergedDictionary(NamedTuple):
-    """`values` begin with NULL. `code_maps[i]` has their index by code of synopsis i, which may lack the column."""
+    """`code_maps[i]` has the index of the value of each code of synopsis i, which may lack the column."""
 
-    values: pa.Array
+    parts: list[pa.Array]  # The values in consecutive parts, none of them empty. The first value is NULL.
     code_maps: list[np.ndarray]
-    own_codes: np.ndarray  # int32 [synopsis, index in `values`]: the inverse, or -1.
+    # int32 [index of a value], for each synopsis: 1 + its own code, or 0. It has none of the values after the end.
+    own_codes: list[np.ndarray]
+
+    def count_values(self) -> int:
+        return sum(map(len, self.parts))
+
+    def take_values(self, indices: np.ndarray) -> pa.Array:
+        """`ChunkedArray.take` would concatenate all values."""
+        if len(self.parts) == 1:
+            return self.parts[0].take(indices)
+        starts = np.cumsum([0, *map(len, self.parts[:-1])])
+        part_indices = starts.searchsorted(indices, "right") - 1
+        positions = [np.flatnonzero(part_indices == index) for index in range(len(self.parts))]
+        items = zip(self.parts, positions, starts, strict=True)
+        values = pa.concat_arrays([part.take(indices[own] - start) for part, own, start in items])
+        return values.take(np.concatenate(positions).argsort(kind="stable"))
 
 
-def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_type: pa.DataType) -> MergedDictionary:
+def unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_type: pa.DataType) -> MergedDictionary:
     """The order is that of the newest synopsis, so that the strata of most synopses visit the cells in sequence."""
     values, code_maps = pa.nulls(1, value_type), list[np.ndarray]()
     for stored in reversed(synopses):
@@ -37,21 +52,20 @@ def _unite_dictionaries(synopses: Sequence[StoredSynopsis], name: str, value_typ
         codes[new_indices] = len(values) + np.arange(len(new_indices))
         values = pa.concat_arrays([values, own_values.take(new_indices)])
         code_maps.insert(0, codes)
-    own_codes = np.full((len(synopses), len(values)), -1, np.int32)
+    own_codes = np.zeros((len(synopses), len(values)), np.int32)
     for row, codes in zip(own_codes, code_maps, strict=True):
-        row[codes] = np.arange(len(codes))
-    return MergedDictionary(values, code_maps, own_codes)
+        row[codes] = np.arange(1, len(codes) + 1)
+    return MergedDictionary([values], code_maps, list(own_codes))
 
 
-def unite_listed_dictionaries(synopses: Sequence[StoredSynopsis]) -> dict[str, MergedDictionary]:
-    """Return those of the categories with a stratum set of their own. Few queries need any other."""
-    value_types = {
+def find_listed_types(synopses: Sequence[StoredSynopsis]) -> dict[str, pa.DataType]:
+    """Return the value type of each category that has a stratum set of its own in some synopsis."""
+    return {
         name: values.type
         for stored in synopses
         for name, values in stored.synopsis.dictionaries.items()
         if (name,) in stored.stratum_sets
     }
-    return {name: _unite_dictionaries(synopses, name, value_type) for name, value_type in value_types.items()}
 
 
 def _is_category(view: "SynopsisView", name: str) -> bool:
@@ -65,7 +79,7 @@ class SynopsisView(SharedResults):
         synopses: Sequence[StoredSynopsis],
         dictionaries: Mapping[str, MergedDictionary] | None = None,
     ) -> None:
-        """`dictionaries` are from `unite_listed_dictionaries`. Any other is united when a query needs it."""
+        """A category that `dictionaries` lack is united when a query needs it."""
         self.schema, self.synopses = schema, synopses
         self.row_count = sum(stored.row_count for stored in synopses)
         self.unlisted_columns, self._regrouped_columns = set[str](), set[str]()
@@ -82,7 +96,7 @@ class SynopsisView(SharedResults):
         if name not in self._dictionaries:
             storage_type = self.schema.get_column(name).storage_type
             value_type = pa.string() if storage_type is StorageType.TEXT else ARROW_TYPES[storage_type]
-            self._dictionaries.setdefault(name, _unite_dictionaries(self.synopses, name, value_type))
+            self._dictionaries.setdefault(name, unite_dictionaries(self.synopses, name, value_type))
         return self._dictionaries[name]
 
     def is_category(self, name: str) -> bool:
