@@ -84,6 +84,30 @@ class ExactSource:
         return ExactSource(LANE_ROWS, LANE_SCHEMA)
 
 
+class Database(ExactSource):
+    """`tables` has the column definitions and the columns of each table. Queries start from the first."""
+
+    def __init__(self, **tables):
+        self.sources = {}
+        for name, (definitions, *columns) in tables.items():
+            schema = parse_statement(f"CREATE TABLE {name} ({definitions})").schema
+            arrays = [
+                pa.array(values).cast(field.type) for values, field in zip(columns, schema.to_arrow(), strict=True)
+            ]
+            self.sources[name] = ExactSource(pa.table(arrays, schema.to_arrow()), schema)
+        first = next(iter(self.sources.values()))
+        super().__init__(first.rows, first.schema)
+
+    def get_table_source(self, table_name):
+        return self.sources[table_name]
+
+    def query(self, sql):
+        schemas = [source.schema for source in self.sources.values()]
+        plan = plan_select(parse_statement(sql), schemas[0], NOW_US, "UTC", schemas[1:])
+        table = asyncio.run(execute_select(plan, self)).table
+        return list_rows(table.select([i for i in range(len(plan.output_schema)) if i not in plan.bound_indices]))
+
+
 def plan_query(sql, time_zone="UTC", schema=SCHEMA):
     return plan_select(parse_statement(sql), schema, NOW_US, time_zone, [LANE_SCHEMA] if " lanes" in sql else [])
 

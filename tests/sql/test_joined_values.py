@@ -1,6 +1,5 @@
 """A joined or generated value has the NULLs, errors and groups of the same expression anywhere else."""
 
-import asyncio
 from collections import Counter
 from datetime import datetime, timedelta
 
@@ -9,33 +8,9 @@ import pytest
 
 from draftmark.errors import DraftmarkError
 from draftmark.sql.evaluation import table_lookups
-from draftmark.sql.execution.executor import execute_select
 from draftmark.sql.generated_columns import bind_generated_columns
 from draftmark.sql.parsing.parser import parse_statement
-from draftmark.sql.planning.planner import plan_select
-from tests.sql.harness import NOW_US, ExactSource, list_rows
-
-
-class Database(ExactSource):
-    """`tables` has the column definitions and the columns of each table. Queries start from the first."""
-
-    def __init__(self, **tables):
-        self.sources = {}
-        for name, (definitions, *columns) in tables.items():
-            schema = parse_statement(f"CREATE TABLE {name} ({definitions})").schema
-            arrays = [pa.array(values, field.type) for values, field in zip(columns, schema.to_arrow(), strict=True)]
-            self.sources[name] = ExactSource(pa.table(arrays, schema.to_arrow()), schema)
-        first = next(iter(self.sources.values()))
-        super().__init__(first.rows, first.schema)
-
-    def get_table_source(self, table_name):
-        return self.sources[table_name]
-
-    def query(self, sql):
-        schemas = [source.schema for source in self.sources.values()]
-        plan = plan_select(parse_statement(sql), schemas[0], NOW_US, "UTC", schemas[1:])
-        table = asyncio.run(execute_select(plan, self)).table
-        return list_rows(table.select([i for i in range(len(plan.output_schema)) if i not in plan.bound_indices]))
+from tests.sql.harness import Database
 
 
 @pytest.mark.parametrize(
