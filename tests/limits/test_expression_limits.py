@@ -23,21 +23,21 @@ from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage.generated_values import read_generated_rows
 from tests.sql.harness import Database
 
-ROW_COUNT, TEXT_LENGTH = 2000, 20_000
+ROW_COUNT, TEXT_LENGTH = 800, 50_000
 MAX_CHUNK_BYTES, MAX_QUERY_BYTES, MAX_PEAK_BYTES = 2 << 20, 8 << 20, 20 << 20
-MAX_STEP_CPU_S = 2.0  # Between two checks of the deadline. The longest takes about 0.05 s.
+MAX_STEP_CPU_S = 2.0  # Between two checks of the deadline.
 POOLS = []  # A pool must outlive its buffers.
 COLUMNS = "i INTEGER, distinct_text TEXT, repeated_text TEXT, price NUMERIC(10, 2), ts TIMESTAMP"
 # By the names in the binder. {s} is a long text, {n} a NUMERIC of many digits, {t} a timestamp, and i counts the rows.
 TEXTS = {
-    "left": "left({s}, 20000 - i)",
+    "left": "left({s}, -i)",
     "right": "right({s}, -i)",
     "substring": "substring({s}, i)",
-    "substr": "substr({s}, 2, 20000 - i)",
+    "substr": "substr({s}, 2, 50000 - i)",
     "split_part": "split_part({s}, i::text || '!', 1)",
     "replace": "replace({s}, i::text, '')",
     "btrim": "btrim({s}, left({s}, i % 3))",
-    "ltrim": "ltrim(right({s}, i % 500), {s})",
+    "ltrim": "ltrim(right({s}, -i), '0123' || i)",
     "rtrim": "rtrim({s}, i::text)",
     "lower": "lower(right({s}, -i))",
     "upper": "upper(right({s}, -i))",
@@ -90,7 +90,7 @@ CONDITIONS = {
 EXPRESSIONS = {
     **{name: ("TEXT", sql) for name, sql in TEXTS.items()},
     **{name: ("INTEGER", sql) for name, sql in INTEGERS.items()},
-    **{name: ("BOOLEAN", f"({sql}) * 1e-300 > price") for name, sql in NUMBERS.items()},
+    **{name: ("BOOLEAN", f"({sql}) / (price + 1) / 3 > price") for name, sql in NUMBERS.items()},
     **{name: ("BOOLEAN", f"{sql} < {{t}}") for name, sql in TIMES.items()},
     **{name: ("BOOLEAN", sql) for name, sql in CONDITIONS.items()},
 }
@@ -177,7 +177,7 @@ def check_caller(monkeypatch, function, has_budget):
 
 
 def fill_template(template, text):
-    return template.format(s=text, n="(price * 1e300 + 1e-300)", t="ts")
+    return template.format(s=text, n="(1e300 / (price + 3))", t="ts")
 
 
 def test_every_function_and_operator_has_an_expression():

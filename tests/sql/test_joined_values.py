@@ -97,3 +97,33 @@ def test_text_of_a_large_joined_table_encodes_its_keys_a_few_times(monkeypatch):
     rows = database.query("SELECT name, COUNT(*) FROM t JOIN u USING (k) GROUP BY 1")
     assert Counter(dict(rows)) == Counter({f"n{key}": 2 for key in keys[::2]})
     assert sum(sizes) < 5 * len(keys)
+
+
+@pytest.mark.parametrize("line_count", [1, 5000])
+def test_join_on_two_columns_is_not_limited_by_the_size_of_filters(line_count):
+    orders, lines = list(range(5000)), [index % line_count for index in range(5000)]
+    database = Database(t=("k INT, n INT", [*orders, 1], [*lines, -1]), u=("k INT, n INT", orders, lines))
+    assert database.query("SELECT COUNT(*) FROM t JOIN u ON t.k = u.k AND t.n = u.n") == [(5000,)]
+    assert database.query("SELECT COUNT(*) FROM t LEFT JOIN u ON t.k = u.k AND t.n = u.n WHERE u.k IS NULL") == [(1,)]
+
+
+def test_join_on_lowercase_texts_is_not_limited_by_the_number_of_patterns():
+    database = Database(t=("s TEXT", [f"A{i}" for i in range(400)]), u=("s TEXT", [f"a{i}" for i in range(300)]))
+    assert database.query("SELECT COUNT(*) FROM t JOIN u ON lower(t.s) = lower(u.s)") == [(300,)]
+    assert database.query("SELECT COUNT(*) FROM t WHERE lower(s) NOT IN (SELECT s FROM u)") == [(100,)]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "k > CASE WHEN {n} = 0 THEN 0 ELSE 100 / {n} END",
+        "k > CASE WHEN {n} > 0 THEN 100 / {n} WHEN k > 9 THEN 9 ELSE 0 END",
+        "{n} = 0 OR k > 100 / {n}",
+        "NOT ({n} > 0 AND k > 100 / {n})",
+    ],
+)
+def test_guarded_division_by_a_scalar_subquery_is_not_evaluated(condition):
+    database, count = Database(t=("k INT", [1, 2]), u=("k INT", [1])), "(SELECT COUNT(*) FROM u WHERE k > 1)"
+    assert database.query(f"SELECT COUNT(*) FROM t WHERE {condition.format(n=count)}") == [(2,)]
+    with pytest.raises(DraftmarkError, match="division by zero"):
+        database.query(f"SELECT COUNT(*) FROM t WHERE k > 100 / {count}")

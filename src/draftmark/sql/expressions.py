@@ -87,7 +87,7 @@ class MeasureId(NamedTuple):
     is_discrete: bool = False  # A percentage of it has no meaning, as for a rank or the MAX of an id.
 
 
-class SubqueryOutput(msgspec.Struct, frozen=True, gc=False):
+class SubqueryOutput(msgspec.Struct, frozen=True, gc=False, eq=False):
     """The parameter of a "lookup" call, which reads the subquery's row whose leading outputs equal its arguments.
 
     An "in_subquery" call has it too. `table` is the subquery's LookupTable, once it has run.
@@ -98,6 +98,16 @@ class SubqueryOutput(msgspec.Struct, frozen=True, gc=False):
     scale: int | None = None
     measures: frozenset[MeasureId] = frozenset()
     table: Any = None
+
+    def _get_identity(self) -> tuple[Any, ...]:
+        """`measures` follow from the subquery, and have other ids in each plan of the same query."""
+        return self.subquery_index, self.output_index, self.scale, self.table
+
+    def __eq__(self, other: object) -> bool:
+        return type(other) is SubqueryOutput and self._get_identity() == other._get_identity()
+
+    def __hash__(self) -> int:
+        return hash(self._get_identity())
 
 
 Expression = Constant | TableColumn | Slot | Call

@@ -19,7 +19,7 @@ from draftmark.sql.parsing.query_syntax import MAX_QUERY_COUNT, select_all_colum
 from draftmark.sql.parsing.statements import CreateView, Select
 from draftmark.sql.parsing.syntax import FromItem, Literal, Name, Query
 from draftmark.sql.parsing.tokens import check_limit
-from draftmark.sql.planning.assignments import describe_outputs
+from draftmark.sql.planning.assignments import describe_view_outputs
 from draftmark.sql.planning.planner import SelectPlan, plan_select
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 
@@ -177,7 +177,7 @@ class Relations:
         bindings = tuple(_bind_relation(self.get_relation(name)) for name in names)
         aliases = tuple(Column(name, ColumnType.TEXT) for name in statement.column_names)
         view = ViewDefinition(statement.view_name, view_id, statement.sql, aliases, bindings, owner_id)
-        return replace(view, columns=describe_outputs(self.plan_view(view)))
+        return replace(view, columns=describe_view_outputs(self.plan_view(view)))
 
 
 def _bind_relation(relation: TableSchema | ViewDefinition) -> RelationBinding:

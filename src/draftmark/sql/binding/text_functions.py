@@ -38,8 +38,6 @@ def _build_strict_call(
     """The last `optional_count` of the argument `types` may be omitted."""
     if not len(types) - optional_count <= len(arguments) <= len(types):
         raise build_unsupported_error(f"{name}() with {len(arguments)} arguments")
-    if name == "substring" and arguments[1].type is _TEXT:
-        raise build_unsupported_error("substring() with a regular expression")
     operands = tuple(
         build_cast(argument, sql_type)
         if (argument.type, sql_type) == (SqlType.SMALLINT, _INTEGER)
@@ -47,6 +45,17 @@ def _build_strict_call(
         for argument, sql_type in zip(arguments, types, strict=False)
     )
     return build_call(name, operands, _INTEGER if name in ("length", "strpos") else _TEXT)
+
+
+_build_substr = partial(_build_strict_call, "substring", (_TEXT, _INTEGER, _INTEGER), 1)
+
+
+def _build_substring(time_zone: str, text: Expression, start: Expression, *others: Expression) -> Expression:
+    """Unlike substr(), it takes a string literal for a pattern, unless another argument is a number."""
+    types = {argument.type for argument in (start, *others) if argument != Constant(None, SqlType.UNKNOWN)}
+    if start.type is _TEXT or types == {SqlType.UNKNOWN}:
+        raise build_unsupported_error("substring() with a regular expression", "give a position as an integer")
+    return _build_substr(time_zone, text, start, *others)
 
 
 def _convert_to_text(operand: Expression) -> Expression:
@@ -83,7 +92,8 @@ TEXT_FUNCTIONS: dict[str, Callable[..., Expression]] = {
     **{name: partial(_build_strict_call, name, (_TEXT,), 0) for name in ("lower", "upper")},
     **{name: partial(_build_strict_call, name, (_TEXT, _TEXT), 1) for name in ("btrim", "ltrim", "rtrim")},
     **{name: partial(_build_strict_call, name, (_TEXT, _INTEGER), 0) for name in ("left", "right")},
-    **dict.fromkeys(("substring", "substr"), partial(_build_strict_call, "substring", (_TEXT, _INTEGER, _INTEGER), 1)),
+    "substring": _build_substring,
+    "substr": _build_substr,
     **dict.fromkeys(("length", "char_length"), partial(_build_strict_call, "length", (_TEXT,), 0)),
     "strpos": partial(_build_strict_call, "strpos", (_TEXT, _TEXT), 0),
     "replace": partial(_build_strict_call, "replace", (_TEXT, _TEXT, _TEXT), 0),

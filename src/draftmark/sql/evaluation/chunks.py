@@ -29,7 +29,7 @@ class _ChunkOverflowError(Exception):
     """The current chunk has too many rows."""
 
 
-class Chunk:
+class EvaluationChunk:
     """The computation lowers `size_bytes` when it frees memory."""
 
     __slots__ = ("_budget_bytes", "load", "row_count", "size_bytes")
@@ -66,7 +66,7 @@ class Chunk:
         self.add_bytes(size_bytes)
 
 
-_current_chunk: ContextVar[Chunk] = ContextVar("chunk")
+_current_chunk: ContextVar[EvaluationChunk] = ContextVar("chunk")
 get_chunk = _current_chunk.get
 
 
@@ -85,7 +85,7 @@ def map_chunks(
     start, chunk_row_count = 0, max_row_count
     while True:
         check_budget()
-        chunk = Chunk(min(chunk_row_count, row_count - start))
+        chunk = EvaluationChunk(min(chunk_row_count, row_count - start))
         token = _current_chunk.set(chunk)
         try:
             with ByteScope():

@@ -14,14 +14,14 @@ from draftmark.sql.evaluation.evaluator import evaluate_vector
 from draftmark.sql.evaluation.frames import Frame, fill_mask, take_interval
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
 from draftmark.sql.evaluation.numeric_floats import sum_numbers
-from draftmark.sql.evaluation.vectors import Vector, store_vector, widen_for_sum
+from draftmark.sql.evaluation.vectors import Vector, require_exact, store_vector, widen_for_sum
 from draftmark.sql.expressions import Slot, build_needs_exact_error
 from draftmark.sql.planning.plan import Regroup
 
 
 class _Groups:
     def __init__(self, frame: Frame, key_count: int) -> None:
-        keys = [column.estimate for column in frame.columns[:key_count]]
+        keys = [require_exact(each, "a key of UNION, DISTINCT or GROUP BY") for each in frame.columns[:key_count]]
         self.codes, self.row_indices = encode_groups(keys, frame.row_count)
         self.group_count = len(self.row_indices) if keys else 1
         self.is_likely = fill_mask(frame.is_likely, frame.row_count)

@@ -8,6 +8,7 @@ import pyarrow as pa
 from draftmark.catalog.column_types import MAX_NUMERIC_PRECISION, TYPE_DESCRIPTIONS, ColumnType
 from draftmark.catalog.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE
 from draftmark.sql.binding.functions import Clock, build_function
 from draftmark.sql.binding.select_clauses import BoundSelect
 from draftmark.sql.expressions import Constant, SqlType, build_invalid_error
@@ -76,10 +77,18 @@ def _describe_column(name: str, data_type: pa.DataType) -> Column:
     return Column(name, _TYPES_BY_ARROW_TYPE[data_type])
 
 
-def describe_outputs(plan: SelectPlan) -> tuple[Column, ...]:
+def describe_view_outputs(plan: SelectPlan) -> tuple[Column, ...]:
     fields = [plan.output_schema.field(index) for index in list_output_indices(plan)]
     names = [field.name for field in fields]
     for name in names:
         if names.count(name) > 1:
             raise build_invalid_error(f'column "{name}" is specified more than once; give it an alias')
     return tuple(_describe_column(field.name, field.type) for field in fields)
+
+
+def describe_outputs(plan: SelectPlan) -> tuple[Column, ...]:
+    """Return the columns of a table. A `numeric` that results return as BIGINT must not get integer division."""
+    return tuple(
+        _describe_column(column.name, WIDE_INTEGER_TYPE) if output.type is SqlType.WIDE_INTEGER else column
+        for column, output in zip(describe_view_outputs(plan), plan.stage.outputs, strict=True)
+    )

@@ -256,7 +256,14 @@ class FilterCompiler:
             # No matching row need have a key for which the condition is undefined.
             return ExpressionCondition(encode_expression(condition))
         is_true = require_exact(results, "a filter on a subquery's value").to_numpy(zero_copy_only=False)
-        predicate = self.compile_condition(build_membership(lookup.arguments, table, is_true[:-1] != is_true[-1]))
+        usage = self._usage.copy()
+        try:
+            predicate = self.compile_condition(build_membership(lookup.arguments, table, is_true[:-1] != is_true[-1]))
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.LIMIT_EXCEEDED:
+                raise
+            self._usage = usage  # The keys are too many for a filter, so each row looks up its own.
+            return ExpressionCondition(encode_expression(condition))
         return negate_predicate(predicate) if is_true[-1] else predicate
 
     def _compile_comparison(self, call: Call, truth_value: bool) -> Predicate | None:
@@ -278,6 +285,8 @@ class FilterCompiler:
         if operand.type is SqlType.TEXT:
             condition = _compile_text_comparison(operand, operator, values, is_negated)
             if condition and condition.operator in ("like", "ilike", "upper_like"):
+                if self._has_subqueries and len(condition.operands) > MAX_PATTERN_COUNT:
+                    return None
                 self._charge_limit("the number of text patterns", len(condition.operands), MAX_PATTERN_COUNT)
             return condition
         if type(operand) is Call and not (operand.depth == 1 and (operand.name == "unscale" or is_exact_cast(operand))):

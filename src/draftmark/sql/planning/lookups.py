@@ -1,6 +1,7 @@
 """Expressions that read the result of a subquery. A joined column, and a scalar subquery too, is a "lookup" call."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,8 @@ from draftmark.sql.evaluation.kernels import COMPARISONS, KERNELS
 from draftmark.sql.evaluation.vectors import has_zero_width, list_values
 from draftmark.sql.expressions import (
     FALSE,
+    MAX_EXPRESSION_SIZE,
+    TRUE,
     Call,
     Constant,
     Expression,
@@ -36,6 +39,7 @@ from draftmark.sql.expressions import (
     replace_nodes,
     walk_expression,
 )
+from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.fixed_point import approximate_number
 
 _NULL = Constant(None, SqlType.BOOLEAN)
@@ -64,12 +68,16 @@ def _build_value_test(operand: Expression, values: list[Any]) -> Expression:
 def build_membership(keys: Sequence[Expression], table: LookupTable, mask: np.ndarray | None = None) -> Expression:
     """Build the condition that `keys` equal those of a row of `table` in `mask`."""
     columns = table.keys if mask is None else [column.filter(mask) for column in table.keys]
+    if len(keys) > 1:  # Each combination of all keys but the last takes several operators.
+        order = np.argsort([len(column.unique()) for column in columns], kind="stable")
+        keys, columns = [keys[index] for index in order], [columns[index] for index in order]
     *prefix_columns, last_values = (list_values(column, key.type) for column, key in zip(columns, keys, strict=True))
     if not prefix_columns:
         return _build_value_test(keys[0], last_values)
     members: dict[tuple[Any, ...], list[Any]] = {}
     for *prefix, value in zip(*prefix_columns, last_values, strict=True):
         members.setdefault(tuple(prefix), []).append(value)
+    check_limit("the expression's size", len(members), MAX_EXPRESSION_SIZE)
     return build_or(
         *(
             build_and(
@@ -100,13 +108,29 @@ def _compares_quotient_with_subquery(call: Call) -> bool:
     )
 
 
+def _resolve_arguments(call: Call, resolve: Callable[[Expression], Expression]) -> tuple[Expression, ...]:
+    """An argument that a constant condition makes unreachable becomes NULL, since folding it could raise an error."""
+    if call.name not in ("case", "and", "or"):
+        return tuple(map(resolve, call.arguments))
+    arguments: list[Expression] = []
+    is_decided = False
+    for index, argument in enumerate(call.arguments):
+        condition = arguments[-1] if call.name == "case" and index % 2 else None
+        is_skipped = is_decided or (type(condition) is Constant and not condition.value)
+        arguments.append(Constant(None, argument.type) if is_skipped else resolve(argument))
+        is_decided |= (condition if call.name == "case" else arguments[-1]) == (FALSE if call.name == "and" else TRUE)
+    return tuple(arguments)
+
+
 def resolve_subqueries(expression: Expression, tables: Mapping[int, LookupTable], folds_constants: bool) -> Expression:
     """Insert the subqueries' results. With `folds_constants`, an exact scalar subquery becomes a constant."""
     if type(expression) is not Call:
         return expression
     if folds_constants and _compares_quotient_with_subquery(expression):
         expression = create_call(expression.name, tuple(map(approximate_number, expression.arguments)), expression.type)
-    arguments = tuple([resolve_subqueries(argument, tables, folds_constants) for argument in expression.arguments])
+    arguments = _resolve_arguments(
+        expression, partial(resolve_subqueries, tables=tables, folds_constants=folds_constants)
+    )
     if type(expression.parameter) is not SubqueryOutput:
         if arguments == expression.arguments:
             return expression

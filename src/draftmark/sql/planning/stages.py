@@ -158,8 +158,6 @@ def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
 
     stage = _build_grouped_stage(select, keys, expand_aggregate)
     operands = Stage(source, (*keys, *(operand for _, operand in slots)), condition=select.where)
-    if any(operands.output_measures[: len(keys)]):
-        raise build_unsupported_error("DISTINCT or GROUP BY on an aggregate of a subquery")
     functions, result_types = tuple(function for function, _ in slots), tuple(slot.type for slot in slots.values())
     return replace(stage, source=Regroup(operands, len(keys), functions, result_types))
 

@@ -1,0 +1,20 @@
+# One expression exhausted every node, and acknowledged rows did so after each restart
+
+**Found by** the independent tests of access and of storage.
+
+| Trigger | 0.5.0 | Now, single runs on busy cores |
+|---|---|---|
+| `SUM(length(left('<100,000 characters>', n)))` on 1M rows | All nodes passed 2.5 GiB | Answered in 33 s; 20 s and 425 MiB over a series |
+| A generated `length(left(body, pos))`, with texts of 60,000 characters | The same in training, and after a restart | 348 MiB |
+| A generated `CASE` that selects a repeating text of 20 kB | Past 4 GiB | 299 MiB |
+| A generated `NUMERIC` quotient, and a batch of 8M rows | The gateway passed 2.5 GiB | Stored in 99 s, at 868 MiB |
+| A `CASE` of 1,000 branches over 1M rows | The same | Answered in 25 s, at 356 MiB |
+| `btrim` by 900,001 characters | Ran for minutes past its deadline | Stops |
+| A text column of 300,000 joined rows | Timed out | Answered |
+
+**Cause.** Texts were charged after they were built, other values never, and nothing outside a query. Chunks were cut by
+rows. `str.strip` is quadratic, and each chunk of a lookup encoded the whole joined table.
+
+**Fix.** [One bound for every caller](../bounded-evaluation.md). Long sets of trimmed characters are hashed.
+
+**Tests.** `tests/limits/test_expression_limits.py`, and the test of a large joined table in `tests/sql/test_joined_values.py`.
