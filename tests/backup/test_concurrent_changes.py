@@ -64,6 +64,22 @@ def test_a_table_that_is_replaced_after_the_watermark_is_not_backed_up_empty(tmp
     run_operator(tmp_path, scenario)
 
 
+def test_a_table_that_is_created_from_a_query_after_the_watermark_is_omitted(tmp_path, monkeypatch):
+    async def scenario(operator):
+        reserve_view = cluster_state._reserve_next_view
+
+        async def reserve_view_and_create_table(context):
+            monkeypatch.undo()
+            view = await reserve_view(context)
+            await operator.run_sql("CREATE TABLE report AS SELECT cost FROM events")
+            return view
+
+        monkeypatch.setattr(cluster_state, "_reserve_next_view", reserve_view_and_create_table)
+        assert [table.schema.name for table in (await operator.write_backup()).tables] == ["events"]
+
+    run_operator(tmp_path, scenario)
+
+
 def test_no_file_is_written_under_a_definition_that_lacks_a_column(tmp_path, monkeypatch):
     async def scenario(operator):
         cluster, outdated_schemas = operator.cluster, list((await operator.read_tables()).values())

@@ -17,6 +17,7 @@ from tests.faults.run import RunOptions, run_fault_test
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.transport import GatewayAddress, open_transport
 from tests.faults.workload import CHANGING_LOAD, LIGHT_LOAD, Workload
+from tests.faults.write_run import FAULTS, run_write_test
 
 _PATH = click.Path(path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -58,6 +59,20 @@ def check_backups(output_directory: Path, seed: int) -> None:
     violation_count = asyncio.run(run_backup_test(output_directory.resolve(), seed))
     click.echo("FAILED" if violation_count else "PASSED")
     sys.exit(bool(violation_count))
+
+
+@main.command("writes")
+@_output_option
+@_seed_option
+@click.option("--repetitions", "repetition_count", type=click.IntRange(1), default=3, help="Of each fault.")
+def check_writes(output_directory: Path, seed: int, repetition_count: int) -> None:
+    """Interrupt, retry and override statements and transactions over both protocols, under faults."""
+    output_directory.mkdir(parents=True)
+    violations, outcome_counts = asyncio.run(run_write_test(output_directory, seed, FAULTS * repetition_count))
+    for scenario, messages in violations.items():
+        click.echo("\n".join(f"{scenario}: {message}" for message in messages))
+    click.echo(f"{'FAILED' if violations else 'PASSED'}: {dict(outcome_counts)}")
+    sys.exit(bool(violations))
 
 
 @main.command("plant")

@@ -8,7 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.controller.publisher import Publisher
+from draftmark.gateway.insertion import TableWriter
 from draftmark.gateway.view_cache import ViewCache
+from draftmark.ingest.write_order import Sender
+from draftmark.protocols.postgres.transactions import Transaction
 from draftmark.replication.replica import Replica
 from draftmark.storage.wal_segment import SegmentWriter
 from tests.simulation.planted_bugs import let_old_disk_vote, store_retry_twice
@@ -66,6 +69,27 @@ def skip_floor_read(patch: Patch) -> None:
     patch.setattr(ViewCache, "acquire_view", serve_latest_view)
 
 
+def delete_before_inserts(patch: Patch) -> None:
+    """An irreversible statement runs while the rows of its transaction are only in memory."""
+    patch.setattr(Transaction, "check_change", lambda *arguments, **options: None)
+
+
+def omit_empty_inserts(patch: Patch) -> None:
+    """The identity of a transaction depends on which of its statements have rows."""
+    store_inserts = TableWriter.store_inserts
+
+    async def store_inserts_with_rows(self: TableWriter, inserts: list, *arguments: object) -> None:
+        if inserts := [insert for insert in inserts if insert.rows.num_rows]:
+            await store_inserts(self, inserts, *arguments)
+
+    patch.setattr(TableWriter, "store_inserts", store_inserts_with_rows)
+
+
+def continue_abandoned_writes(patch: Patch) -> None:
+    """A gateway sends a batch until it is stored, even if its client has left."""
+    patch.setattr(Sender, "is_abandoned", property(lambda self: False, lambda self, value: None))
+
+
 class PlantedBug(NamedTuple):
     apply_patch: Callable[[Patch], None]
     scenarios: tuple[str, ...]  # The faults that expose it, repeated where that depends on timing.
@@ -82,5 +106,13 @@ PLANTED_BUGS = {
 }
 
 
+# For write_run.py.
+PLANTED_WRITE_BUGS = {
+    "deletion-before-inserts": delete_before_inserts,
+    "empty-inserts-omitted": omit_empty_inserts,
+    "abandoned-writes-continue": continue_abandoned_writes,
+}
+
+
 def plant_bug(name: str) -> None:
-    PLANTED_BUGS[name].apply_patch(Patch())
+    (PLANTED_WRITE_BUGS.get(name) or PLANTED_BUGS[name].apply_patch)(Patch())

@@ -17,7 +17,7 @@ from draftmark.gateway.insert_attempts import InsertAttempt
 from draftmark.gateway.served_view import ServedView
 from draftmark.ingest.writer import BatchWriter
 from draftmark.protocols.postgres.server import start_postgres_server
-from tests.gateway.session import assert_error
+from tests.gateway.session import assert_error, create_name
 
 OUTAGE = DraftmarkError(ErrorCode.UNAVAILABLE, "no answer")
 
@@ -195,6 +195,18 @@ def test_insert_sorts_a_column_whose_name_starts_with_a_dot(session):
     table = session.create_table('".fitted" BIGINT')
     session.run_query(f"INSERT INTO {table} SELECT n FROM generate_series(1, 2) n")
     assert read_rows(session, table) == [[1], [2]]
+
+
+def test_creation_that_is_canceled_while_it_waits_for_its_rows_can_be_repeated(session, run_in_gateway):
+    sql = f"CREATE TABLE {create_name()} AS SELECT n FROM generate_series(1, 3) n"
+
+    async def cancel_creation(gateway, user):
+        gateway._wait_for_rows = AsyncMock(side_effect=asyncio.CancelledError)
+        with pytest.raises(asyncio.CancelledError):
+            await gateway.execute_statement(QueryRequest(sql), user)
+
+    run_in_gateway(cancel_creation)
+    assert session.run_query(sql)["command"] == "SELECT 3"
 
 
 def run_failing_insert(session, run_in_gateway):

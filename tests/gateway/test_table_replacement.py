@@ -7,7 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from click.testing import CliRunner
 
+from draftmark import Client
+from draftmark.cli import load
 from draftmark.cli.main import main
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import table_replacement
 from draftmark.gateway.api import QueryRequest
 from tests.gateway.session import Session, assert_error
@@ -66,6 +69,35 @@ def test_bad_file_changes_nothing(session, load_text):
     assert load_text(table, "n\n2\nthree\n").exit_code == 1
     assert session.run_query(f"SELECT n FROM {table}", mode="exact")["rows"] == [[1]]
     assert not [each for each in session.get("/v1/tables").json()["tables"] if each["name"].startswith("replacing_")]
+
+
+def test_load_spares_another_table_that_has_taken_the_name(session, load_text, monkeypatch):
+    table, wait_until_visible = session.create_table("n BIGINT"), load._wait_until_visible
+
+    def reuse_name(*arguments):
+        session.run_query(f"ALTER TABLE {table} RENAME TO {table}_old")
+        session.run_query(f"CREATE TABLE {table} (n BIGINT)")
+        session.run_query(f"INSERT INTO {table} VALUES (1)")
+        return wait_until_visible(*arguments)
+
+    monkeypatch.setattr(load, "_wait_until_visible", reuse_name)
+    assert "another table has taken the name" in load_text(table, "n\n2\n").output
+    assert session.run_query(f"SELECT n FROM {table}", mode="exact")["rows"] == [[1]]
+
+
+@pytest.mark.parametrize("is_executed", [False, True])
+def test_exit_status_is_right_after_the_replacement_gets_no_response(session, load_text, monkeypatch, is_executed):
+    table, run_query = session.create_table("n BIGINT"), Client.query
+
+    def lose_response(client, sql, **options):
+        answer = run_query(client, sql, **options) if is_executed or "replace_with" not in sql else None
+        if "replace_with" in sql:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "no response")
+        return answer
+
+    monkeypatch.setattr(Client, "query", lose_response)
+    assert load_text(table, "n\n2\n").exit_code == (not is_executed)
+    assert session.run_query(f"SELECT n FROM {table}", mode="exact")["rows"] == [[2]] * is_executed
 
 
 def test_views_grants_and_the_key_stay(cluster, session, open_gateway, monkeypatch):

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from draftmark.backup.row_ages import clip_jumps
 from draftmark.catalog.replaced_rows import list_stored_schemas
-from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.schema import CREATING_NAME_PREFIX, TableSchema
 from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, TickJump
 from draftmark.controller.deletions import read_deletion_record
@@ -129,7 +129,8 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
         await asyncio.sleep(drain_time_s)
         first_view = await wait_for_view(context, await read_issued_tick(context) + 1)
         await context.topology.refresh()
-        finished_ids = {schema.table_id for schema in context.topology.tables.values() if not schema.is_restoring}
+        earlier_schemas = list(context.topology.tables.values())
+        finished_ids = {schema.table_id for schema in earlier_schemas if not schema.is_restoring}
         stream_entries = await coordinator.read_prefix(STREAMS_PREFIX)
         view = await _reserve_next_view(context)
         period = QuietPeriod(first_view.tick, view.tick, await read_issued_tick(context) + 1)
@@ -142,6 +143,7 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     schemas = select_tables(context.topology.tables, manifest, finished_ids)
     sql_views = tuple(decode_views(await coordinator.read_prefix(SQL_VIEWS_PREFIX)))
     restoring_names = sorted(context.topology.tables.keys() - {schema.name for schema in schemas})
+    schemas = [schema for schema in schemas if not _is_created_after(schema, view.tick, earlier_schemas)]
     for schema in schemas:
         if table := manifest.tables.get(schema.table_id):
             await _check_no_pending_truncation(context, schema, table)
@@ -162,6 +164,15 @@ def select_tables(
     if any(table.models and table_id not in table_ids for table_id, table in manifest.tables.items()):
         raise DraftmarkError(ErrorCode.UNAVAILABLE, "a table was dropped just after the watermark")
     return [schema for _, schema in sorted(tables.items()) if schema.origin is None or schema.table_id in finished_ids]
+
+
+def _is_created_after(schema: TableSchema, tick: int, earlier_schemas: list[TableSchema]) -> bool:
+    """Return whether CREATE TABLE AS has stored rows after `tick`. A replacement has a `first_tick` too."""
+    return schema.first_tick > tick and not any(
+        each.name == schema.name
+        or (each.table_id == schema.table_id and not each.name.startswith(CREATING_NAME_PREFIX))
+        for each in earlier_schemas
+    )
 
 
 async def _reserve_next_view(context: ProcessContext) -> ViewRecord:

@@ -11,6 +11,8 @@ from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.errors import DraftmarkError, ErrorCode
 
 MAX_NAME_BYTES = 63
+CREATING_NAME_PREFIX = "creating_"
+REPLACING_NAME_PREFIX = "replacing_"  # `load --replace` appends the id of its target, "_" and a random part.
 RESTORING_NAME_PREFIX = "restoring_"
 HIDDEN_NAME_PREFIX = "$"  # Of the columns that a primary key adds.
 LEARNED_NAME_PREFIX = "\0"  # Of the columns that only models have. No SQL name can contain it.
@@ -107,7 +109,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     # The generated columns that some models lack. Those models read them as NULL, so plans use their expressions.
     unmodeled_columns: tuple[str, ...] = ()
     primary_key: PrimaryKey | None = None
-    first_tick: int = 0  # The watermark at which it replaced another table. No query reads it at an earlier one.
+    first_tick: int = 0  # The watermark of its replacement or CREATE TABLE AS. No query reads it at an earlier one.
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""

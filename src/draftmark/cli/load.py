@@ -14,7 +14,7 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
-from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.schema import REPLACING_NAME_PREFIX, Column, TableSchema
 from draftmark.cli.connection import pass_client
 from draftmark.cli.load_inputs import (
     ValidatedFile,
@@ -154,8 +154,7 @@ def load(
         if client.get_table(schema.name).table_id != schema.table_id:
             raise _make_replaced_error(schema)
         if replaces:
-            statement = f"ALTER TABLE {quote_identifier(target_name)} SET (replace_with = '{schema.name}')"
-            watermark = client.query(statement).watermark
+            watermark = _replace_table(client, target_name, schema)
     elapsed_s = time.monotonic() - started_s
     click.echo(f"Loaded {row_count:,} rows into {target_name} in {elapsed_s:.1f} s; visible at watermark {watermark}")
 
@@ -217,8 +216,8 @@ def _create_table(client: Client, schema: TableSchema) -> TableSchema:
 
 @contextmanager
 def _create_staging_table(client: Client, schema: TableSchema) -> Iterator[TableSchema]:
-    """Each load has its own, so that concurrent ones cannot mix their rows."""
-    name = f"replacing_{uuid.uuid4().hex[:16]}"
+    """Each load has its own, so that concurrent ones cannot mix their rows. It can replace only `schema`."""
+    name = f"{REPLACING_NAME_PREFIX}{schema.table_id}_{uuid.uuid4().hex[:16]}"
     try:
         client.query(f"CREATE TABLE {name} (LIKE {quote_identifier(schema.name)} INCLUDING ALL)")
         yield client.get_table(name)
@@ -226,6 +225,25 @@ def _create_staging_table(client: Client, schema: TableSchema) -> Iterator[Table
         with suppress(DraftmarkError):
             client.query(f"DROP TABLE IF EXISTS {name}")
         raise
+
+
+def _replace_table(client: Client, target_name: str, staging: TableSchema) -> str:
+    """Return the watermark of the replacement. If the response is lost, dropping `staging` decides the outcome."""
+    try:
+        statement = f"ALTER TABLE {quote_identifier(target_name)} SET (replace_with = '{staging.name}')"
+        return client.query(statement).watermark
+    except DraftmarkError as error:
+        if not error.retryable:
+            raise
+        try:
+            client.query(f"DROP TABLE IF EXISTS {staging.name}")
+            current = client.get_table(target_name)
+        except DraftmarkError as cause:
+            message = f'table "{target_name}" may or may not have been replaced, so run the load again: {cause}'
+            raise DraftmarkError(cause.code, message) from None
+        if current.table_id != staging.table_id:
+            raise DraftmarkError(error.code, f'table "{target_name}" was not replaced: {error}') from None
+        return _wait_until_visible(client, current)
 
 
 def _make_replaced_error(schema: TableSchema) -> DraftmarkError:

@@ -19,7 +19,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from draftmark.catalog.schema import Column, TableSchema
+from draftmark.catalog.schema import CREATING_NAME_PREFIX, Column, TableSchema
 from draftmark.catalog.ticks import parse_watermark
 from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.coordinator.base import Coordinator
@@ -44,7 +44,6 @@ from draftmark.sql.parsing.table_definitions import append_column, apply_create_
 from draftmark.sql.planning.plan import find_may_be_empty_index
 
 MAX_INSERT_BYTES = 192 << 20
-CREATING_NAME_PREFIX = "creating_"
 
 _BATCH_BYTES = 16 << 20
 _RETRY_DELAY_S = 0.2

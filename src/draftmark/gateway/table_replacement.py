@@ -4,6 +4,7 @@ The change commits atomically with a read of the issued tick. The controller rea
 so every later view lacks the old table. A query that has missed the change thus notices it, and runs again.
 """
 
+import re
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -11,7 +12,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.schema import REPLACING_NAME_PREFIX, TableSchema
 from draftmark.catalog.ticks import format_watermark, parse_watermark
 from draftmark.coordinator.base import ABSENT_ENTRY, MAX_TRANSACTION_KEY_COUNT, Coordinator
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
@@ -32,6 +33,7 @@ MAX_DEPENDENT_VIEW_COUNT = 100  # They change in the same transaction.
 
 _MAX_USER_COUNT = MAX_TRANSACTION_KEY_COUNT - MAX_DEPENDENT_VIEW_COUNT - 4  # In one transaction.
 _TIMEOUT_S = 5.0
+_STAGING_NAME = re.compile(REPLACING_NAME_PREFIX + "(?P<table_id>[0-9a-f]+)_[0-9a-f]{16}")
 
 _Writes = dict[str, bytes | None]
 
@@ -48,6 +50,9 @@ class TableReplacer:
         old, new = [await catalog.get_table(name, _TIMEOUT_S) for name in (statement.table_name, statement.source_name)]
         for schema in (old, new):
             require_creator(user, schema)
+        if (match := _STAGING_NAME.fullmatch(new.name)) and match["table_id"] != old.table_id:
+            message = f'another table has taken the name "{old.name}" during the load, and was not replaced'
+            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
         if (view := await self._view_cache.acquire_current_view(deadline - time.monotonic())).lagging_shards:
             message = f"shard-{min(view.lagging_shards)} is lagging, so the table was not replaced"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; retry when it has returned")
@@ -104,10 +109,10 @@ class TableReplacer:
     async def wait_for_first_tick(
         self, schema: TableSchema, request: QueryRequest, backlog_entry: BacklogEntry
     ) -> float:
-        """Keep a query from reading the table at a watermark before it replaced another. Return the wait in seconds."""
+        """Keep a query from reading the table at a watermark before its `first_tick`. Return the wait in seconds."""
         if request.as_of is not None and parse_watermark(request.as_of) < schema.first_tick:
             message = f'as_of is before {format_watermark(schema.first_tick)}, when table "{schema.name}" was replaced'
-            raise build_invalid_error(message)
+            raise build_invalid_error(f"{message} or created")
         if self._view_cache.latest_rows.tick >= schema.first_tick:
             return 0.0
         backlog_entry.release()
