@@ -68,14 +68,16 @@ class WriteClient:
         rows, attempts = rows if rows is None else tuple(rows), tuple(self._attempts[-6:])
         self.operations.append(Operation(self.scenario, table, kind, rows, min_count, max_count, attempts))
 
-    def run_statement(self, sql: str) -> list[list[int]]:
-        """Send an idempotent statement until it succeeds."""
+    def run_statement(self, sql: str, is_done_without_table: bool = False) -> list[list[int]]:
+        """Send an idempotent statement until it succeeds, or one that drops a table until that is absent."""
         deadline_s = time.monotonic() + _RETRY_TIMEOUT_S
         while True:
             request = {"sql": sql, "mode": "exact", "allow_partial": False}
             response = self._post(STABLE_GATEWAY, "/v1/query", _RETRY_TIMEOUT_S, json=request)
             if response.is_success:
                 return response.json()["rows"]
+            if is_done_without_table and response.json()["error"]["code"] == "unknown_table":
+                return []
             assert response.json()["error"]["retryable"] and time.monotonic() < deadline_s, f"{sql}: {response.text}"
             time.sleep(0.1)
 

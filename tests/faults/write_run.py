@@ -112,7 +112,8 @@ def move_rows(client: WriteClient, table_kind: str, protocol: str) -> Iterator[N
     yield
     sql = f"INSERT INTO {archive} (id, value) SELECT * FROM {staging}; TRUNCATE {staging}"
     write = Write(protocol, sql, key=used.key)
-    client.interrupt_write(write) if protocol == "postgres" else client.complete_write(write)
+    send_write = client.interrupt_write if protocol == "postgres" else client.complete_write
+    send_write(write)
     client.record(client.name, "insert", [(-1, 0), *rows], 1, 2)
     yield
     client.record(client.name, "read", client.read_rows(staging) + client.read_rows(archive))
@@ -123,9 +124,10 @@ def insert_during_replacement(client: WriteClient, table_kind: str, protocol: st
     client.complete_write(create_insert("batch", table, _create_rows(0)))
     client.complete_write(create_insert("batch", successor, rows := _create_rows(1, 100)))
     client.record(table, "insert", rows)
+    sql = f"ALTER TABLE {table} SET (replace_with = '{successor}')"
     yield
     with ThreadPoolExecutor(1) as executor:
-        replacement = executor.submit(client.run_statement, f"ALTER TABLE {table} SET (replace_with = '{successor}')")
+        replacement = executor.submit(client.run_statement, sql, is_done_without_table=True)
         while not replacement.done() and sorted(client.read_rows(table)) != rows:
             pass
         write = create_insert(protocol, table, _create_rows(2))
@@ -196,6 +198,7 @@ async def _run_round(
             clients.append(open_client(scenario.__name__, f"{table_kind}_{round_index}_{index}"))
             generators.append(scenario(clients[-1], table_kind, protocol))
         await advance_scenarios()
+        await asyncio.to_thread(_flush_faulty_gateway, open_client("flush", "flush"))  # It now needs only the shards.
         async with _inject_fault(cluster, fault):
             await advance_scenarios()
         await asyncio.to_thread(_flush_faulty_gateway, open_client("flush", "flush"))

@@ -127,6 +127,23 @@ def test_lower_version_stays_after_a_deletion_that_a_lease_hides(cluster, sessio
     assert read_rows(session, table) == [[1, 1]]
 
 
+def test_used_key_is_no_duplicate_after_a_truncation_that_a_lease_hides(cluster, session, open_gateway, monkeypatch):
+    table = session.create_table("id BIGINT, n BIGINT")
+
+    async def run_writes():
+        async with open_gateway() as gateway:
+            user = await gateway.authenticate_token(cluster.token)
+            request = QueryRequest(f"INSERT INTO {table} VALUES (1, 1)", idempotency_key="key")
+            await gateway.execute_statement(request, user)
+            insert = await gateway.prepare_insert(request, user)
+            await freeze_catalog(gateway, monkeypatch)
+            await asyncio.to_thread(session.run_query, f"TRUNCATE {table}")
+            await gateway.commit_inserts([insert], request, user, lambda: None)
+
+    asyncio.run(run_writes())
+    assert read_rows(session, table) == [[1, 1]]
+
+
 def test_canceled_change_is_not_committed_later(cluster, session, open_gateway, monkeypatch):
     table = session.create_table("n BIGINT")
 

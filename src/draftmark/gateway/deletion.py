@@ -21,6 +21,7 @@ from draftmark.gateway.select_driver import run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource
 from draftmark.gateway.view_cache import ViewCache
+from draftmark.process.formats import get_active_formats
 from draftmark.scan.predicates import has_expressions
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure, Predicate
 from draftmark.sql.execution.projection import GroupSelector
@@ -119,14 +120,13 @@ class RowDeleter:
                 get_deletion_key(schema.table_id, schema.deletion_count): entry,
             }
 
+        await self._catalog.commit_change(create_writes, deadline - time.monotonic())
+        lease_expiry_time = time.monotonic() + LEASE_S
         try:
-            await self._catalog.commit_change(create_writes, deadline - time.monotonic())
-            lease_expiry_time = time.monotonic() + LEASE_S
             await self._view_cache.wait_for_deletions(schema, deadline - time.monotonic())
-        except (DraftmarkError, asyncio.CancelledError):
-            # It may be committed, so every gateway must know `truncated_tick`, and the count for keyed_writes.py.
-            if schema is not scope.schema and (predicate is None or schema.primary_key):
-                await asyncio.sleep(LEASE_S)
+        except DraftmarkError:
+            if schema.primary_key and get_active_formats().messages < 2:  # A write of release 0.5.0 trusts its lease.
+                await asyncio.sleep(lease_expiry_time - time.monotonic())
             raise
         view = self._view_cache.latest_view
         if predicate is None:  # Every gateway must know `truncated_tick`.

@@ -436,12 +436,24 @@ class GatewayService:
                 await asyncio.to_thread(check_inserted_rows, current, rows)
             await self._context.copies.wait_for_copies(self._catalog.tables_revision)
             first_tick, last_tick = await self._writer.write_batch(
-                schema, rows, idempotency_key, is_retry_only, wait_for_truncation
+                schema,
+                rows,
+                idempotency_key,
+                is_retry_only,
+                wait_for_truncation,
+                partial(self._confirm_truncation, schema),
             )
             await self._catalog.confirm_write(schema, last_tick, _CATALOG_TIMEOUT_S)
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)
         return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))
+
+    async def _confirm_truncation(self, schema: TableSchema) -> None:
+        """The lease may hide a TRUNCATE whose client has left, after which a used key must store its rows again."""
+        await self._catalog.refresh(_CATALOG_TIMEOUT_S)
+        if self._catalog.get_current_schema(schema).truncated_tick > schema.truncated_tick:
+            message = f'table "{schema.name}" has just been truncated; retry with the same Idempotency-Key'
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
     async def _wait_for_truncation(self, schema: TableSchema) -> None:
         try:

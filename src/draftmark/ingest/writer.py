@@ -177,6 +177,7 @@ class BatchWriter:
         idempotency_key: str | None,
         is_retry_only: bool = False,
         wait_for_truncation: Callable[[], Awaitable[None]] | None = None,
+        confirm_schema: Callable[[], Awaitable[None]] | None = None,
     ) -> tuple[int, int]:
         """Store validated `rows` durably and return the first and last of their ticks.
 
@@ -184,7 +185,8 @@ class BatchWriter:
         batch may be partly stored, and a call with the same `idempotency_key` completes it. After a cancellation
         or an error, more rows may be stored, but none after a later write that overrides them; see write_order.py.
         With `is_retry_only`, a new key is an IDEMPOTENCY_CONFLICT. Pass `wait_for_truncation` while answers may still
-        have the rows up to `schema.truncated_tick`.
+        have the rows up to `schema.truncated_tick`. `confirm_schema` runs if the key has an earlier attempt, and must
+        raise an error if that tick is outdated.
         """
         if idempotency_key and idempotency_key.startswith(PERMANENT_KEY_PREFIX):
             await self._wait_for_barrier()
@@ -195,7 +197,9 @@ class BatchWriter:
         self._admission.admit_batch(size_bytes, self._get_published_tick(), time.monotonic())
         sender, shard_count = Sender(), len(self._context.topology.shards)
         prepare = partial(_prepare_batch, schema, rows, size_bytes, idempotency_key, shard_count, sender)
-        task = asyncio.create_task(self._write_admitted_batch(prepare, size_bytes, is_retry_only, wait_for_truncation))
+        task = asyncio.create_task(
+            self._write_admitted_batch(prepare, size_bytes, is_retry_only, wait_for_truncation, confirm_schema)
+        )
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)
         try:
@@ -265,6 +269,7 @@ class BatchWriter:
         size_bytes: int,
         is_retry_only: bool,
         wait_for_truncation: Callable[[], Awaitable[None]] | None,
+        confirm_schema: Callable[[], Awaitable[None]] | None,
     ) -> tuple[int, int]:
         async def wait_outside_timeout() -> None:
             assert wait_for_truncation is not None
@@ -276,7 +281,7 @@ class BatchWriter:
             async with asyncio.timeout(COMMAND_TIMEOUT_S) as timeout:
                 batch = prepare() if size_bytes <= MAX_INLINE_BYTES else await asyncio.to_thread(prepare)
                 first_tick, last_tick = await self._store_batch(
-                    batch, is_retry_only, wait_outside_timeout if wait_for_truncation else None
+                    batch, is_retry_only, wait_outside_timeout if wait_for_truncation else None, confirm_schema
                 )
         except TimeoutError:
             message = f"the batch was not stored on all of its shards within {COMMAND_TIMEOUT_S:.0f} s"
@@ -288,7 +293,11 @@ class BatchWriter:
         return first_tick, last_tick
 
     async def _store_batch(
-        self, batch: _Batch, is_retry_only: bool, wait_for_truncation: Callable[[], Awaitable[None]] | None
+        self,
+        batch: _Batch,
+        is_retry_only: bool,
+        wait_for_truncation: Callable[[], Awaitable[None]] | None,
+        confirm_schema: Callable[[], Awaitable[None]] | None,
     ) -> tuple[int, int]:
         maps = self._get_routing_maps(batch.schema)
         if batch.is_too_large:
@@ -326,6 +335,8 @@ class BatchWriter:
                     ErrorCode.IDEMPOTENCY_CONFLICT, f"Idempotency-Key {batch.idempotency_key!r} is new"
                 )
             assert isinstance(result, BatchOpened | BatchFinished)
+            if confirm_schema and not is_retry and (isinstance(result, BatchFinished) or result.routing != routing):
+                await confirm_schema()
             if isinstance(result, BatchFinished) and result.last_tick == LOST_TICK:
                 if not batch.is_stream:
                     raise _build_loss_error(batch, "a shard before the backup")

@@ -83,7 +83,9 @@ class Executor:
             return None
         return await self.run_sql_work(partial(parse_statement, sql), len(sql))
 
-    async def execute_statement(self, statement: Statement, literals: Sequence[str], oids: Sequence[int]) -> Result:
+    async def execute_statement(
+        self, statement: Statement, literals: Sequence[str], oids: Sequence[int], is_irreversible: bool = False
+    ) -> Result:
         self._settings.has_query = True
         sql = statement.bind_parameters(literals)
         if await self._is_catalog_query(statement):
@@ -93,8 +95,9 @@ class Executor:
         request = msgspec.structs.replace(self._settings.request, sql=sql)
         if await self._needs_exact_size(statement, sql):
             request = msgspec.structs.replace(request, mode="exact")
-        is_query = statement.keyword in (*QUERY_KEYWORDS, "explain")  # As in PostgreSQL, DDL outlives its client.
-        watch = self._connection.watch_disconnect(self._backend.cancel_statement) if is_query else nullcontext()
+        # As in PostgreSQL, DDL outlives its client, unless it could discard what that client writes next.
+        needs_client = is_irreversible or statement.keyword in (*QUERY_KEYWORDS, "explain")
+        watch = self._connection.watch_disconnect(self._backend.cancel_statement) if needs_client else nullcontext()
         with watch, PriorityRequest():
             answer = await self._gateway.execute_statement(request, self._backend.user)
         if statement.keyword in QUERY_KEYWORDS:

@@ -437,14 +437,15 @@ class Session:
         await self._check_reads(statement, portal.literals)
         if keyword == "insert":
             return await self._run_insert(statement, portal)
-        if keyword in _DDL_KEYWORDS:
-            await self._check_change(statement, portal)
-        result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
+        needs_commit = keyword in _DDL_KEYWORDS and await self._check_change(statement, portal)
+        oids = portal.prepared.parameter_oids
+        result = await self._executor.execute_statement(statement, portal.literals, oids, needs_commit)
         self._transaction.has_ddl |= self._transaction.is_in_block and keyword in _DDL_KEYWORDS
         self._has_unreported_change |= keyword in _DDL_KEYWORDS
         return result
 
-    async def _check_change(self, statement: Statement, portal: _Portal) -> None:
+    async def _check_change(self, statement: Statement, portal: _Portal) -> bool:
+        """Return whether the statement is irreversible."""
         parsed = await self._executor.parse_statement(statement, portal.literals)
         needs_commit = parsed is not None and is_irreversible(parsed)
         if needs_commit and portal.is_last is None:
@@ -460,6 +461,7 @@ class Session:
         await self._pending_statements.analyze_statements()  # A later analysis would find other tables and columns.
         if needs_commit:
             self._pending_statements.require_no_error(statement.keyword.upper())
+        return needs_commit
 
     def _run_command(self, sql: str, is_in_implicit_block: bool = False) -> Result:
         match commands.parse_command(sql):

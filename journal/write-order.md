@@ -1,0 +1,44 @@
+# An abandoned write is not stored after a later one
+
+**Problem.** A client gives up on a write, and sends a later one, perhaps through another gateway. The first write may
+still wait for a failover, sit in a queue, or be in flight on a cut link. It then replaced the later row of its primary
+key, or appeared after a later `DELETE`. With one node paused, 7 to 15 of 40 keys had the cancelled row.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Cancel the write's task | Leaves messages in flight. It also leaves an open record for each abandoned batch without a key. |
+| Wait for the write before reporting the cancellation | `statement_timeout` would last for a failover, and an HTTP client that disconnects waits for nothing. |
+| Store a start time with each row, and resolve keys by it | Changes segments, log entries and every lookup, needs one clock for all gateways, and does not cover `DELETE`. |
+| A short lease on each piece | The later write can be stored within any lease, unless every write waits one out. |
+| **The primary refuses an entry that a later write has overtaken** | Chosen. It changes no stored format, and adds no message to an ordinary write. |
+
+Only the last was built.
+
+## The protocol
+
+`ingest/write_order.py` has it. Each entry with rows carries a time at which all of its clients were still waiting. An
+entry for a table with a primary key also carries the age of its youngest batch, from which the primary computes an upper
+bound of that batch's start. The primary keeps the latest such start, and the time of the last deletion's fence. It refuses
+an entry whose clients were last seen before those, since one of them may have left and sent that later write. The gateway
+checks its clients again, gives the pieces of abandoned batches an expired lease, and sends the entry again.
+
+- **One clock.** Times are on the primary's monotonic clock. Each response has a reading, from which the gateway keeps a lower
+  bound, less 0.1% for drift. An error in either bound causes only a refusal.
+- **Failover.** The state is in memory. A new primary has a new id, and reads its clock only after a commit, so it refuses
+  each gateway's first entry.
+- **A paused gateway** may wake with the end of a connection unread. It notes the time, lets its event loop run eight
+  iterations, and only then checks its clients.
+- **Plain tables** need no such wait. Only a deletion overrides their rows, so an entry uses the start of its oldest batch, and
+  an abandoned batch is still completed unless it is refused. `DELETE` and `TRUNCATE` fence every shard before they choose their tick.
+- **Starvation.** A gateway on a slow link could be overtaken every time. After its second refusal, the primary holds other
+  entries with keys for three times that entry's delay, and at most 1 s.
+- **Catalog changes** are fenced in the coordinator: a statement that is cancelled during its commit writes the version key
+  again, so the delayed transaction fails its comparison. Over PostgreSQL, a disconnect now cancels an irreversible statement.
+
+## Limits
+
+- A gateway learns that a client has left from a cancellation or the end of its connection. If the network between them
+  loses that too, or delays the whole request, the write counts as current. Only a `version_column` orders those.
+- Release 0.5.0 ignores the new fields, so the fence is complete once every node and gateway is upgraded.
