@@ -11,6 +11,10 @@ scan is exact. It is also wrong for a cell that is then clipped to limits with t
 **Fix.** Only a float sum that the grids resolve loses its rounding. Limits are rounded outward, but not beyond 0 for values of one sign.
 An integer sum also gets a width if partial sums of both signs could reach 2^53, which a test of the same kind found. BIGINT bounds saturate.
 
+A float sum keeps its zero width, since the brief's sums need it and a scan's last digits are arbitrary too. But `SUM(ended) - SUM(started)`
+of epoch seconds then was up to 43% off with zero width. Outside mode `exact`, a difference of float totals now has the width of
+their rounding where they cancel, as `SUM(ended - started)` had. `auto` then scans. A bound of a BIGINT expression saturates too, instead of raising an error.
+
 **Cost.** Integer sums have a width of about 1e-14 of their stratum's total, once that exceeds 2^53 units. Smaller ones stay exact.
 
 **Tests.** `tests/model/test_rounded_bounds.py`.

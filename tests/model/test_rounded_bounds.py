@@ -43,6 +43,43 @@ def test_difference_of_large_integer_sums_has_zero_width_only_if_exact(state):
         assert_no_false_exact_value(table, f"SELECT date_trunc('day', ts) AS k, {value} AS v FROM events GROUP BY 1")
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT date_trunc('day', ts) AS k, SUM(z) - SUM(x) AS v FROM events GROUP BY 1",
+        "SELECT date_trunc('day', ts) AS k, AVG(z) + -AVG(x) AS v FROM events GROUP BY 1",
+        "SELECT k, b - a AS v FROM (SELECT ts::date AS k, SUM(x) AS a, SUM(z) AS b FROM events GROUP BY 1) days",
+    ],
+)
+def test_difference_of_float_totals_has_the_width_of_their_rounding(sql):
+    starts = 1.8e9 + np.arange(ROW_COUNT) * 100.003
+    table = build_table(
+        "settled", "FLOAT8", lambda *_: starts, lambda random, _: starts + random.random(ROW_COUNT) / 100
+    )
+    assert table.plan_query(sql).adds_float_totals and not table.plan_query(sql, is_exact=True).adds_float_totals
+    assert all(low <= expected <= high for expected, _, low, high in list_cells(table, sql))
+    for value in ("SUM(z) + SUM(x)", "MAX(z) - MIN(x)"):
+        assert all(
+            low == high for *_, low, high in list_cells(table, f"SELECT lane AS k, {value} AS v FROM events GROUP BY 1")
+        )
+
+
+def test_bound_beyond_the_range_of_bigint_is_no_error():
+    table = build_table("settled", "BIGINT", lambda random, _: random.choice([-1, 1], ROW_COUNT) * (2**62 - 2000))
+    cells = list_cells(table, "SELECT lane AS k, MAX(x) - MIN(x) AS v FROM events WHERE y < 0.5 GROUP BY 1")
+    assert cells and all(low <= expected <= high for expected, _, low, high in cells)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two columns are estimated separately")
+def test_filtered_difference_of_similar_columns_has_a_useful_estimate():
+    readings = np.random.default_rng(2).uniform(0, 1e5, ROW_COUNT)
+    table = build_table(
+        "settled", "FLOAT8", lambda *_: readings, lambda random, _: readings + random.exponential(9, ROW_COUNT)
+    )
+    cells = list_cells(table, "SELECT lane AS k, AVG(z - x) AS v FROM events WHERE y < 0.05 GROUP BY 1")
+    assert all(estimate == pytest.approx(expected, rel=0.5) for expected, estimate, *_ in cells)
+
+
 def test_integer_sum_of_exact_strata_that_cancel_has_zero_width_only_if_exact():
     def draw_values(random, lanes):
         return np.where(lanes < 10, 1, -1) * 10**12 + random.integers(0, 9, ROW_COUNT)

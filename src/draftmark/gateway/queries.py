@@ -378,7 +378,7 @@ async def _refine_visible_errors(query: PlannedQuery, source: ModelSource, resul
 
 
 async def _splits_float_sums(query: PlannedQuery) -> bool:
-    return (await query.plan_scan()).aggregations != query.plan.aggregations
+    return query.plan.adds_float_totals or (await query.plan_scan()).aggregations != query.plan.aggregations
 
 
 async def _scan_instead(query: PlannedQuery, source: ModelSource, refusal: DraftmarkError) -> QueryResult:

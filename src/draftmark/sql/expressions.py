@@ -85,6 +85,7 @@ class MeasureId(NamedTuple):
     operator_id: int
     column: Hashable
     is_discrete: bool = False  # A percentage of it has no meaning, as for a rank or the MAX of an id.
+    is_float_total: bool = False  # A SUM or AVG of floats, whose last digits are arbitrary even with equal bounds.
 
 
 class SubqueryOutput(msgspec.Struct, frozen=True, gc=False, eq=False):

@@ -175,6 +175,9 @@ def store_vector(vector: Vector, sql_type: SqlType) -> Interval:
     estimate = _store_array(vector.values, vector.is_null, sql_type)
     if vector.is_exact:
         return build_exact_interval(estimate)
-    low, high = [_store_array(bound, vector.is_always_null, sql_type) for bound in (vector.low, vector.high)]
+    bounds = [vector.low, vector.high]
+    if sql_type is SqlType.BIGINT:  # A true value beyond the range would be an error, but a bound beyond it is none.
+        bounds = [bound.clip(-(2**63), 2**63 - 1) if bound.dtype.kind == "O" else bound for bound in bounds]
+    low, high = [_store_array(bound, vector.is_always_null, sql_type) for bound in bounds]
     interval = Interval(estimate, low, high, vector.can_be_null & ~vector.is_always_null)
     return build_exact_interval(estimate) if has_zero_width(interval) else interval

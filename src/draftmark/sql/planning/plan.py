@@ -16,6 +16,7 @@ from draftmark.sql.binding.window_functions import RANKING_NAMES
 from draftmark.sql.evaluation.frame_types import get_result_type
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.expressions import (
+    FLOAT_TYPES,
     FRACTIONAL_TYPES,
     INTEGER_TYPES,
     TIME_TYPES,
@@ -132,9 +133,11 @@ class AggregateScan:
     def get_column_measures(self, index: int) -> frozenset[MeasureId]:
         if (measure_index := index - len(self.keys)) < 0:
             return frozenset()
-        is_extreme = self.measures[measure_index].function in ("min", "max")
-        is_discrete = is_extreme and self.measure_types[measure_index] in INTEGER_TYPES + TIME_TYPES
-        return frozenset([MeasureId(id(self), index, is_discrete)])
+        function, sql_type = self.measures[measure_index].function, self.measure_types[measure_index]
+        is_discrete = function in ("min", "max") and sql_type in INTEGER_TYPES + TIME_TYPES
+        return frozenset(
+            [MeasureId(id(self), index, is_discrete, function in ("sum", "avg") and sql_type in FLOAT_TYPES)]
+        )
 
 
 @dataclass(frozen=True)
@@ -197,8 +200,9 @@ class Concatenation:
     def get_column_measures(self, index: int) -> frozenset[MeasureId]:
         """A cell depends on the measures of only one branch."""
         measure_sets = [branch.output_measures[index] for branch in self.branches]
-        is_discrete = any(measure.is_discrete for measures in measure_sets for measure in measures)
-        return frozenset(MeasureId(id(self), (index, rank), is_discrete) for rank in range(max(map(len, measure_sets))))
+        measures = frozenset().union(*measure_sets)
+        flags = any(item.is_discrete for item in measures), any(item.is_float_total for item in measures)
+        return frozenset(MeasureId(id(self), (index, rank), *flags) for rank in range(max(map(len, measure_sets))))
 
 
 @dataclass(frozen=True)
@@ -217,8 +221,10 @@ class WindowScan:
         measures, name = collect_measures(call, self.source), call.parameter.name
         if not measures and name in ("count", "sum") and self.source.is_grouped:
             return frozenset([MeasureId(id(self), "existence")])
+        is_rank = name in RANKING_NAMES
         return frozenset(
-            MeasureId(id(self), (index, item), item.is_discrete or name in RANKING_NAMES) for item in measures
+            MeasureId(id(self), (index, item), item.is_discrete or is_rank, item.is_float_total and not is_rank)
+            for item in measures
         )
 
 
@@ -358,7 +364,7 @@ def collect_measures(expression: Expression, source: StageSource) -> frozenset[M
     if expression.name == "unless_empty":  # Its count only decides between NULL and a value.
         return measures[0] or measures[1]
     if expression.name == "unscale" and expression.parameter:  # A NUMERIC with a fraction is no id.
-        return frozenset([MeasureId(operator_id, column) for operator_id, column, _ in measures[0]])
+        return frozenset([measure._replace(is_discrete=False) for measure in measures[0]])
     return expression.parameter.measures if expression.name == "lookup" else frozenset().union(*measures)
 
 
@@ -424,6 +430,7 @@ class SelectPlan:
     aggregations: tuple[Aggregation, ...]
     joint_measure_count: int
     reads_clock: bool
+    adds_float_totals: bool = False  # Whether a result can have the width of their rounding, unlike in mode exact.
 
     @cached_property
     def result_schema(self) -> pa.Schema:

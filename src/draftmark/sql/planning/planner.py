@@ -35,6 +35,7 @@ from draftmark.sql.planning.assignments import assign_outputs
 from draftmark.sql.planning.column_comparisons import ComparedColumn, compile_comparisons, list_compared_columns
 from draftmark.sql.planning.column_substitution import substitute_columns, substitute_condition
 from draftmark.sql.planning.distinct_subqueries import inline_distinct_subquery
+from draftmark.sql.planning.float_cancellation import allow_for_cancellation
 from draftmark.sql.planning.generated_rows import build_series_stage, build_values_stage, create_common_slot
 from draftmark.sql.planning.merged_keys import build_merged_stage, is_merged_key
 from draftmark.sql.planning.plan import (
@@ -86,6 +87,7 @@ class _Planner:
         self._is_exact = is_exact
         self._query_count = 0
         self.aggregations: list[Aggregation] = []
+        self.adds_float_totals = False
 
     def _count_query(self) -> int:
         self._query_count += 1
@@ -129,6 +131,10 @@ class _Planner:
         max_row_count: int | None = MAX_PREVIEW_ROW_COUNT,
     ) -> Stage:
         is_subquery = is_subquery or select.has_windows
+        if not self._is_exact:
+            source = relation.source if isinstance(relation.source, Stage) else None
+            select, original = allow_for_cancellation(select, source), select
+            self.adds_float_totals |= select is not original
         if select.grouping_sets:
             stage = build_grouping_sets_stage(select, lambda branch: self._build_operator(branch, relation, True, 0))
         else:
@@ -334,5 +340,12 @@ def _plan_query(
     joint_measure_count = max(map(len, stage.output_measures))
     aggregations = tuple(planner.aggregations)
     return SelectPlan(
-        stage, has_bounds, pa.schema(fields), tuple(bound_indices), aggregations, joint_measure_count, clock.is_read
+        stage,
+        has_bounds,
+        pa.schema(fields),
+        tuple(bound_indices),
+        aggregations,
+        joint_measure_count,
+        clock.is_read,
+        planner.adds_float_totals,
     )
