@@ -34,3 +34,19 @@ elsewhere leave no slack in a lower bound.
 aggregates are the intervals, so every bound is attained and ties are everywhere. Each of 1,380 generated queries runs on the
 intervals and on every variant. Its bounds, certain NULLs, `may_be_empty` and `max_error_met` must hold in all of them. Of its 23
 query shapes, 17 fail on 0.5.0. It cannot test miss rates, which `tests/model/test_joint_misses.py` does on real models.
+
+Another 41 shapes, and 200 other trials of all 64, found no false claim.
+
+## Cost
+
+`draftmark bench accuracy --rows 1e7 --seed 7 --mix ad_hoc --state streaming`, with these fixes and those of
+[rounding](bugs/rounding-of-sums-dropped.md). None of its 197 queries was refused.
+
+| Cells | Coverage at 0.95, 0.5.0 | Now | Certified, 0.5.0 | Now |
+|---|---|---|---|---|
+| All | 99.97% | 99.97% | 9.555% | 9.555% |
+| With 10,000+ rows | 99.41% | 99.41% | 82.54% | 82.54% |
+| With 100,000+ rows | 99.46% | 99.46% | 99.82% | 99.82% |
+
+No count or sum lost its zero width. Selecting from 200 or 18,000 estimates takes as long as before, within the noise of a
+busy host. The best of three runs for a top 20 of 18,000 is 171 µs before and 174 µs now, and for `HAVING` 384 and 414 µs.

@@ -202,3 +202,10 @@ def test_planned_sketches_keep_their_share_of_the_bytes():
     assert [(each.column, each.key_column) for each in sets] == [("user_id", "site"), ("user_id", "")]
     size_bytes = sum(len(cell.content) for each in sets for cell in each.cells)
     assert size_bytes <= get_sketch_file_share(plan, SETTINGS) * schema.raw_row_bytes * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sketches have a fixed hash")
+def test_new_draw_can_end_the_miss_of_a_sketch():
+    schema, rows = generate_rows(153 * 10**6 + np.arange(80_000) % 60_000)
+    counts = [compare_counts(create_table(schema, rows, fit_rows(schema, rows, seed=seed)))[:, 0] for seed in range(3)]
+    assert any(low <= expected <= high for expected, _, low, high in counts)

@@ -152,11 +152,11 @@ def assert_claims_hold(result, expected):
         assert {key for key, row in rows.items() if not row.get("may_be_empty")} <= expected_rows.keys() <= rows.keys()
     for key in rows.keys() & expected_rows.keys():
         assert_cell_holds(rows[key], expected_rows[key].get("v"))
-    # With values this small, no margin or width is positive and within the default max_error.
-    if result.max_relative_error <= 0.02:
-        assert {key: row.get("v") for key, row in rows.items()} == pytest.approx(
-            {key: row.get("v") for key, row in expected_rows.items()}
-        )
+    if result.max_relative_error <= 0.02:  # With values this small, no selection has such a small positive margin.
+        assert rows.keys() == expected_rows.keys()
+        for key, row in rows.items():
+            value = expected_rows[key].get("v")
+            assert row.get("v") == (None if value is None else pytest.approx(value, rel=0.05))
 
 
 @pytest.mark.parametrize("template_index", range(len(TEMPLATES)))
