@@ -41,6 +41,13 @@ dn: cn=posix,ou=groups,{BASE_DN}
 objectClass: posixGroup
 gidNumber: 1
 memberUid: jo.o'doe@example.org
+memberUid: JSmith
+
+dn: uid=JSmith,ou=people,{BASE_DN}
+objectClass: inetOrgPerson
+cn: J
+sn: Smith
+userPassword: phrase
 """
 
 
@@ -91,6 +98,18 @@ def test_only_the_right_password_signs_in(slapd, tls, url_name, fields):
 def test_groups_of_a_dn_with_special_characters_are_found(slapd, tls):
     identity = verify_password(create_directory(slapd.ldaps_url, tls.ca_file), "Jo.O'Doe@example.org", "phrase")
     assert identity.groups == {"équipe", "posix"}
+
+
+@pytest.mark.parametrize("fields", [{}, {"user_dn": USER_DN}])
+def test_posix_group_of_a_name_with_capitals_is_found(slapd, tls, fields):
+    directory = create_directory(slapd.ldaps_url, tls.ca_file, **fields)
+    assert verify_password(directory, "jsmith", "phrase").groups == {"posix"}
+
+
+def test_only_the_mapped_groups_are_searched(tmp_path, tls):
+    with run_slapd(tmp_path, tls, ["ann"], {f"team{index}": ["ann"] for index in range(501)}) as slapd:
+        config = LdapConfig(url=slapd.ldaps_url, ca_file=tls.ca_file, base_dn=BASE_DN, group_base_dn=BASE_DN)
+        assert verify_password(LdapDirectory(config, ["TEAM500", "a (b)*"])).groups == {"team500"}
 
 
 def test_filter_that_finds_several_users_lets_no_one_in(slapd, tls):
@@ -195,6 +214,14 @@ def test_new_key_is_fetched_and_a_removed_one_is_refused(issuer, verifier):
     asyncio.run(verify_concurrently(issuer.create_token(key_id="second")))
     assert issuer.request_count == 4
     assert_refused(verifier, old_token)
+
+
+def test_key_that_is_replaced_under_its_id_is_fetched_and_a_failed_fetch_is_retryable(issuer, verifier):
+    asyncio.run(verifier.verify_token(issuer.create_token()))
+    issuer.keys = {"first": generate_key()}
+    assert asyncio.run(verifier.verify_token(issuer.create_token())).name == "id-1"
+    issuer.keys["second"], issuer.status = generate_key(), 503
+    assert_refused(verifier, issuer.create_token(key_id="second"), ErrorCode.UNAVAILABLE)
 
 
 def test_keys_outlive_the_issuer_only_for_their_maximum_age(issuer, verifier, monkeypatch):

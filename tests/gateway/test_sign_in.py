@@ -60,7 +60,8 @@ def site(cluster, tmp_path_factory):
                 finally:
                     process.terminate()
 
-        gateway = stack.enter_context(run_gateway())
+        mappings = [f"--group-role={name}={name}" for name in (readers, writers, local_name)]
+        gateway = stack.enter_context(run_gateway(*mappings))
         yield SimpleNamespace(**locals())
 
 
@@ -161,3 +162,9 @@ def test_explicit_mapping_replaces_the_names_and_a_session_expires(site):
             with pytest.raises(psycopg.Error, match="has expired"):
                 connection.execute(f"SELECT COUNT(*) FROM {site.table}")
             assert connection.closed
+
+
+def test_group_joins_no_role_without_a_mapping(site):
+    with site.run_gateway() as gateway:
+        for token in (format_token("bob"), site.issuer.create_token(groups=[site.writers])):
+            assert_error(post_query(gateway, token), 403, "forbidden", "--group-role")

@@ -61,13 +61,20 @@ def test_grants_and_owners(cluster, session):
     assert post_query(writer, f"CREATE TABLE {view}_rows AS SELECT * FROM {view}").status_code == 200
     assert_error(post_query(other, f"DROP TABLE {view}_rows"), 403, "forbidden", "its creator")
     assert post_query(other, f"CREATE VIEW {view}_other AS SELECT * FROM {view}_rows").status_code == 200
-    assert_error(post_query(writer, f"DROP TABLE {view}_rows CASCADE"), 403, "forbidden", f"{view}_other")
-    for name, sql in (
-        (other, f"DROP VIEW {view}_other"),
-        (writer, f"DROP TABLE {view}_rows"),
-        (writer, f"DROP VIEW {view}"),
-    ):
-        assert post_query(name, sql).status_code == 200
+    assert_error(post_query(writer, f"DROP TABLE {view}_rows"), 400, "invalid_request", f"{view}_other")
+    for sql in (f"DROP TABLE {view}_rows CASCADE", f"DROP VIEW {view}"):
+        assert post_query(writer, sql).status_code == 200
+    assert_error(post_query(other, f"SELECT * FROM {view}_other"), 404, "unknown_table")
+
+
+def test_cascading_column_drop_takes_only_the_views_that_read_it(session):
+    table = session.create_table("x BIGINT, y BIGINT")
+    for name, query in {"x": f"x FROM {table}", "all": f"* FROM {table}", "nested": f"x FROM {table}_all"}.items():
+        session.run_query(f"CREATE VIEW {table}_{name} AS SELECT {query}")
+    assert_error(session.post_query(f"ALTER TABLE {table} DROP y"), 400, "invalid_request", "add CASCADE")
+    session.run_query(f"ALTER TABLE {table} DROP y CASCADE")
+    statuses = [session.post_query(f"SELECT x FROM {table}_{name}").status_code for name in ("x", "all", "nested")]
+    assert statuses == [200, 404, 404]
 
 
 def assert_intervals_hold(session, sql):

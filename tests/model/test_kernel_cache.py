@@ -47,3 +47,10 @@ def test_unwritable_package_uses_the_user_cache_or_none(package_directory, tmp_p
     (package_directory / "__pycache__").touch()  # Unlike permissions, a file in its way also stops root.
     assert [run_kernel(package_directory, tmp_path / "cache") for _ in range(2)] == [(20, 0), (20, 1)]
     assert run_kernel(package_directory, package_directory / "__pycache__") == (20, 0)
+
+
+@pytest.mark.parametrize(("suffix", "size_bytes"), [("nbi", 0), ("nbi", 40), ("nbc", 0), ("nbc", 500)])
+def test_truncated_file_is_compiled_again(package_directory, tmp_path, suffix, size_bytes):
+    run_kernel(package_directory, tmp_path)
+    os.truncate(next(package_directory.rglob(f"*.{suffix}")), size_bytes)
+    assert [run_kernel(package_directory, tmp_path) for _ in range(2)] == [(20, 0), (20, 1)]

@@ -24,6 +24,7 @@ from draftmark.coordinator.table_records import STREAMS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.ddl import check_table_limit, check_user_limit
+from draftmark.gateway.roles import RoleGraph
 from draftmark.gateway.sql_views import encode_view
 from draftmark.gateway.users import UserRecord
 from draftmark.replication.lost_keys import LostKeys, record_lost_keys
@@ -221,6 +222,11 @@ class BackupRestorer:
                 users.append(user)
             elif self._catalog.users[user.name] != user:
                 self.notices.append(f'user "{user.name}" already exists, and keeps its password, role and grants')
+        role_ids = {user.user_id for user in users if user.is_group}
+        names = [name for name, user in self._catalog.users.items() if user.role_ids & role_ids]
+        for start in range(0, len(names), _USERS_PER_TRANSACTION):
+            await self._commit_change(partial(_plan_ended_memberships, names[start : start + _USERS_PER_TRANSACTION]))
+        users.sort(key=lambda user: not user.is_group)  # A resumed restore must find no member without its role.
         for start in range(0, len(users), _USERS_PER_TRANSACTION):
             await self._commit_change(partial(_plan_users, users[start : start + _USERS_PER_TRANSACTION]))
 
@@ -302,6 +308,15 @@ def _plan_view(view: ViewDefinition, catalog: Catalog) -> Mapping[str, bytes | N
     is_restored = relations.has_relation_id(view.view_id)
     has_inputs = all(relations.has_relation_id(binding.relation_id) for binding in view.bindings)
     return encode_view(view) if has_inputs and not is_restored and view.name not in relations else {}
+
+
+def _plan_ended_memberships(names: list[str], catalog: Catalog) -> dict[str, bytes]:
+    """DROP ROLE leaves its id in the members' records, where a restored role would find it."""
+    graph, writes = RoleGraph(catalog.users), {}
+    for user in filter(None, map(catalog.users.get, names)):
+        role_ids = frozenset(role.user_id for role in graph.list_direct_roles(user))
+        writes[USERS_PREFIX + user.name] = encode_record(replace(user, role_ids=role_ids))
+    return writes
 
 
 def _plan_users(users: list[UserRecord], catalog: Catalog) -> dict[str, bytes]:

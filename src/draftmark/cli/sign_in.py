@@ -36,7 +36,7 @@ _OPTIONS = (
         "group_roles",
         multiple=True,
         metavar="GROUP=ROLE",
-        help="Map only these groups. By default, a group maps to the role of its name.",
+        help="Give a group's members a role. No other group counts.",
     ),
 )
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+import logging
 import time
 from dataclasses import replace
 
@@ -17,6 +18,8 @@ from draftmark.gateway.users import SessionExpiredError, check_session, create_d
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S
 from draftmark.process.config import GatewayConfig
 
+logger = logging.getLogger(__name__)
+
 
 class Authenticator:
     """A name in the catalog never signs in through a provider."""
@@ -25,11 +28,14 @@ class Authenticator:
         self._catalog = catalog
         self._secret = config.secret.encode()
         self._admin_token = config.admin_token.encode()
-        self._directory = LdapDirectory(config.ldap) if config.ldap else None
+        group_names = [name for name, _ in config.group_roles]
+        self._directory = LdapDirectory(config.ldap, group_names) if config.ldap else None
         self._issuer = OidcIssuer(config.oidc) if config.oidc else None
         self._session_s = config.ldap.session_s if config.ldap else 0.0
         self._group_roles = config.group_roles
         self._graph = RoleGraph({})
+        if (config.ldap or config.oidc) and not config.group_roles:
+            logger.warning("no user of LDAP or OpenID Connect can sign in; map their groups with --group-role")
 
     def close(self) -> None:
         if self._directory:
@@ -107,18 +113,16 @@ class Authenticator:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, message)
         role_names = self._map_groups(identity.groups, folds_case)
         if not any(name in ROLES or self.get_role_graph().find_role(name) for name in role_names):
-            message = f'permission denied: no group of user "{identity.name}" maps to a role'
+            message = f'permission denied: no group of user "{identity.name}" maps to a role by --group-role'
             raise DraftmarkError(ErrorCode.FORBIDDEN, message)
         user_id = hashlib.sha256(identity.subject.encode(errors="surrogatepass")).digest()
         user = User(identity.name, "restricted", (), user_id, mapped_roles=role_names)
         return self.update_rights(user, updates_settings=True)
 
     def _map_groups(self, groups: frozenset[str], folds_case: bool) -> frozenset[str]:
-        """Only --group-role maps to a built-in role. With `folds_case`, `groups` are in lowercase."""
-        if not self._group_roles:
-            return groups.difference(ROLES)
+        """With `folds_case`, `groups` are in lowercase."""
         return frozenset(role for name, role in self._group_roles if (name.lower() if folds_case else name) in groups)
 
 
 def _build_refusal() -> DraftmarkError:
-    return DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")
+    return DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid, or the name or password is wrong")

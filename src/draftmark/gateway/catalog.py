@@ -30,11 +30,13 @@ from draftmark.coordinator.base import Coordinator, Snapshot, VersionedValue
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.long_statements import run_sql_work
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, create_decoy_credentials
 from draftmark.gateway.witness_reader import WitnessReader
 from draftmark.sql.expressions import build_unsupported_error
+from draftmark.sql.parsing.tokens import MAX_SQL_LENGTH
 from draftmark.sql.views import Relations, ViewDefinition
 
 USERS_PREFIX = records.USERS_PREFIX
@@ -201,10 +203,12 @@ class Catalog:
         timeout_s: float,
         invalidates_copies: bool = True,
         read_conditions: Callable[[], Awaitable[dict[str, int]]] | None = None,
+        is_slow: bool = False,
     ) -> None:
         """Commit `create_writes()`, a function of the current catalog, and return once a majority shows the change.
 
-        `read_conditions` returns the revisions that other keys must still have at the commit.
+        `read_conditions` returns the revisions that other keys must still have at the commit. With `is_slow`,
+        `create_writes` runs in a thread. If the catalog changes meanwhile, the commit fails and it runs again.
         """
         try:
             async with asyncio.timeout(timeout_s):
@@ -217,7 +221,7 @@ class Catalog:
                     change_id = version.value[:_CHANGE_ID_BYTES] if version else bytes(_CHANGE_ID_BYTES)
                     value = (uuid.uuid4().bytes if invalidates_copies else change_id) + uuid.uuid4().bytes
                     expected = {**(await read_conditions() if read_conditions else {}), VERSION_KEY: expected_revision}
-                    writes = {**create_writes(), VERSION_KEY: value}
+                    writes = {**await run_sql_work(create_writes, MAX_SQL_LENGTH * is_slow), VERSION_KEY: value}
                     try:
                         revision = await self._coordinator.commit_transaction(expected, writes)
                     except (DraftmarkError, asyncio.CancelledError):

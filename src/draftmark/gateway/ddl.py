@@ -16,8 +16,8 @@ from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.request_settings import check_setting_name, normalize_setting
 from draftmark.gateway.roles import create_role_record, plan_membership_writes
 from draftmark.gateway.sql_views import (
-    check_dependent_views,
     check_name_is_free,
+    plan_column_drop,
     plan_dependent_drops,
     plan_view_writes,
 )
@@ -108,7 +108,8 @@ async def _commit_statement(catalog: Catalog, statement: CatalogStatement, user:
         invalidates_copies = (
             statement.may_replace if type(statement) is CreateView else type(statement) is not CreateTable
         )
-        await catalog.commit_change(plan_writes, deadline - time.monotonic(), invalidates_copies)
+        plans_views = isinstance(statement, CreateView | DropColumn)
+        await catalog.commit_change(plan_writes, deadline - time.monotonic(), invalidates_copies, is_slow=plans_views)
     except DraftmarkError as error:
         names = statement.user_names if isinstance(statement, GrantStatement) else ()
         if error.code is not ErrorCode.LIMIT_EXCEEDED or len(names) < 2:
@@ -164,7 +165,7 @@ def _plan_table_writes(
         raise build_invalid_error(f'"{name}" is a view, not a table')
     if isinstance(statement, DropTable) and existing:
         require_creator(user, existing)
-        return plan_table_drop(existing) | plan_dependent_drops(catalog.relations, name, statement.is_cascading, user)
+        return plan_table_drop(existing) | plan_dependent_drops(catalog.relations, name, statement.is_cascading)
     if isinstance(statement, DropTable) and statement.if_exists:
         return {}
     if existing is None:
@@ -174,9 +175,8 @@ def _plan_table_writes(
     if isinstance(statement, RenameTable):
         check_name_is_free(catalog.relations, statement.new_name)
     altered = alter_table(existing, statement)
-    if isinstance(statement, DropColumn):
-        check_dependent_views(catalog.relations, altered, statement.column_name)
-    return {key: None, get_table_key(altered.name): encode_record(altered)}
+    writes = plan_column_drop(catalog.relations, altered, statement) if isinstance(statement, DropColumn) else {}
+    return {**writes, key: None, get_table_key(altered.name): encode_record(altered)}
 
 
 def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | DropUser) -> dict[str, bytes | None]:

@@ -35,7 +35,7 @@ from draftmark.gateway.queries import (
     list_other_scopes,
     parse_lagging_shards,
 )
-from draftmark.gateway.quotas import get_scan_quotas
+from draftmark.gateway.quotas import SubscanCost, get_scan_quotas
 from draftmark.gateway.scanner import RowScope, ScanJob
 from draftmark.gateway.select_driver import run_steps
 from draftmark.gateway.sources import Engines, ExactSource
@@ -221,12 +221,12 @@ class _Export:
         )
         with suppress(TimeoutError):
             async with (
-                self._quotas.hold_subscan(time.monotonic() + self._timeout_s, True),
+                self._quotas.hold_subscan(time.monotonic() + self._timeout_s, True) as cost,
                 asyncio.timeout(self._timeout_s),
             ):
                 for _ in range(_MAX_ATTEMPT_COUNT):
                     try:
-                        return await self._read_cursor(replace(request, cursor_id=os.urandom(16)))
+                        return await self._read_cursor(replace(request, cursor_id=os.urandom(16)), cost)
                     except DraftmarkError as error:
                         if not error.retryable:
                             raise
@@ -235,13 +235,17 @@ class _Export:
                 raise failure
         raise DraftmarkError(ErrorCode.TIMEOUT, f"timeout_ms expired while reading the rows of shard-{shard_id}")
 
-    async def _read_cursor(self, request: PageRequest) -> tuple[Spool, int]:
+    async def _read_cursor(self, request: PageRequest, cost: SubscanCost) -> tuple[Spool, int]:
         context, spool = self._exporter.context, Spool(self._directory)
         call_replica = self._exporter.shard_client.call_replica
+        start_time, spooling_s = time.monotonic(), 0.0
         response = await call_replica(request.shard_id, READ_PAGE, request, self._timeout_s, _HEDGE_AFTER_S)
         while True:
+            response_time = time.monotonic()
             await self._run_in_thread(partial(spool.write_page, response.payload))
+            spooling_s += time.monotonic() - response_time
             if response.is_last:
+                cost.cost_s = time.monotonic() - start_time - spooling_s
                 self._job.row_count += response.row_count
                 return spool, response.through_tick
             if (node := context.topology.nodes.get(response.node_id)) is None:

@@ -9,6 +9,7 @@ import socket
 import ssl
 import time
 import unicodedata
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -58,8 +59,10 @@ class _VerifyingTls(ldap3.Tls):
 
 
 class LdapDirectory:
-    def __init__(self, config: LdapConfig) -> None:
+    def __init__(self, config: LdapConfig, group_names: Sequence[str] = ()) -> None:
+        """With `group_names`, only those are searched, since a user can have more groups than a search returns."""
         self._config = config
+        self._name_filter = "".join(f"(cn={escape_filter_chars(name)})" for name in group_names)
         self._url = urlsplit(config.url)
         self._tls = _VerifyingTls(ssl.create_default_context(cafile=config.ca_file))
         self._executor = FairExecutor(_THREAD_COUNT, _QUEUE_LENGTH, "LDAP checks")
@@ -135,11 +138,23 @@ class LdapDirectory:
         return Identity(name, f"ldap:{user_dn.lower()}", groups)
 
     def _search_groups(self, connection: ldap3.Connection, name: str, user_dn: str) -> frozenset[str]:
-        values = {"{user}": name, "{dn}": escape_filter_chars(user_dn)}
-        search_filter = re.sub(r"\{user}|\{dn}", lambda match: values[match[0]], self._config.group_filter)
+        def fill_filter(spelling: str) -> str:
+            values = {"{user}": escape_filter_chars(spelling), "{dn}": escape_filter_chars(user_dn)}
+            return re.sub(r"\{user}|\{dn}", lambda match: values[match[0]], self._config.group_filter)
+
+        search_filter = f"(|{''.join(map(fill_filter, {name, *_list_spellings(connection, name, user_dn)}))})"
+        if self._name_filter:
+            search_filter = f"(&{search_filter}(|{self._name_filter}))"
         entries = _search_entries(connection, self._config.group_base_dn, search_filter, "cn")
         names = (value for entry in entries for value in entry["raw_attributes"].get("cn", ()))
         return frozenset(value.decode(errors="replace").lower() for value in names)
+
+
+def _list_spellings(connection: ldap3.Connection, name: str, user_dn: str) -> list[str]:
+    """Return the entry's own spellings of `name`, if they are readable. memberUid matches only in the same case."""
+    connection.search(user_dn, "(objectClass=*)", ldap3.BASE, attributes=["uid"], time_limit=TIMEOUT_S)
+    values = (value for entry in connection.response or () for value in entry.get("raw_attributes", {}).get("uid", ()))
+    return [text for value in values if normalize_user_name(text := value.decode(errors="replace")) == name]
 
 
 def _bind_user(connection: ldap3.Connection, dn: str, password: str) -> bool:

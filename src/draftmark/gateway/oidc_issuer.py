@@ -6,6 +6,7 @@ import logging
 import math
 import ssl
 import time
+from contextlib import suppress
 from typing import Any
 
 import httpx
@@ -81,8 +82,16 @@ class OidcIssuer:
         header = jwt.get_unverified_header(token)
         if (algorithm := header.get("alg")) not in _ALGORITHMS:
             raise jwt.InvalidAlgorithmError(f"its algorithm is not one of {', '.join(_ALGORITHMS)}")
-        if not self._find_keys(header):
-            await asyncio.shield(self._start_fetch())
+        if self._find_keys(header):
+            with suppress(jwt.InvalidSignatureError):  # The issuer may have replaced the key under its id.
+                return self._verify_claims(token, header, algorithm)
+        await asyncio.shield(self._start_fetch())
+        if self._fetched_at != self._attempted_at and not self._find_keys(header):
+            message = "the token has a new key, and the OpenID Connect issuer gave no answer; see the gateway log"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+        return self._verify_claims(token, header, algorithm)
+
+    def _verify_claims(self, token: str, header: dict[str, Any], algorithm: str) -> dict[str, Any]:
         if len(keys := self._find_keys(header)) != 1:
             raise jwt.InvalidTokenError("its key id and algorithm do not identify a key of the issuer")
         return jwt.decode(

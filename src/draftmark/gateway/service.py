@@ -58,7 +58,13 @@ from draftmark.gateway.select_driver import run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines, ExactSource
-from draftmark.gateway.sql_views import ResolvedSelect, check_name_is_free, list_readable_views, resolve_select
+from draftmark.gateway.sql_views import (
+    ResolvedSelect,
+    check_name_is_free,
+    list_readable_views,
+    measure_view_texts,
+    resolve_select,
+)
 from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.gateway.stream_positions import StreamPositions
 from draftmark.gateway.table_replacement import TableReplacer
@@ -564,7 +570,10 @@ class GatewayService:
         user, names = await self._authorize_user(user, "restricted", timeout_s, is_read), select.query.table_names
         if not all(map(self._catalog.relations.__contains__, names)):  # Creating one invalidates no copy.
             await self._catalog.refresh(timeout_s)
-        return resolve_select(self._catalog.relations, select, user)
+        relations = self._catalog.relations
+        if text_length := measure_view_texts(relations, names):
+            return await run_sql_work(partial(resolve_select, relations, select, user), text_length)
+        return resolve_select(relations, select, user)
 
     def _mark_unmodeled_columns(self, schemas: list[TableSchema], request: QueryRequest) -> list[TableSchema]:
         """A plan for the models uses the expressions of the generated columns that are still being fitted."""
@@ -689,4 +698,4 @@ def _plan_select(
 ) -> Awaitable[SelectPlan]:
     schema, now_us = next(iter(schemas), None), convert_to_microseconds(now)
     plan = partial(plan_select, select, schema, now_us, request.time_zone, schemas[1:], request.mode == "exact")
-    return run_sql_work(plan, len(request.sql))
+    return run_sql_work(plan, len(request.sql) + select.view_text_length)

@@ -1,7 +1,7 @@
 """The catalog changes of SQL views, and who may read and change them."""
 
 import uuid
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import xxhash
@@ -14,7 +14,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import User
 from draftmark.gateway.users import require_privilege
 from draftmark.sql.expressions import build_invalid_error
-from draftmark.sql.parsing.statements import CreateView, DropView, RenameTable, Select
+from draftmark.sql.parsing.statements import CreateView, DropColumn, DropView, RenameTable, Select
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
 from draftmark.sql.views import Relations, ViewDefinition
@@ -38,6 +38,14 @@ def resolve_select(relations: Relations, select: Select, user: User) -> Resolved
         view_digest = xxhash.xxh3_128_hexdigest(encode_record(relations.list_inputs(names)))
         select = relations.inline_views(select)
     return ResolvedSelect(select, [relations.tables[name] for name in select.query.table_names], view_digest)
+
+
+def measure_view_texts(relations: Relations, names: Collection[str]) -> int:
+    """Return the length of the texts of the views that `names` read."""
+    if not any(map(relations.views.__contains__, names)):
+        return 0
+    inputs = relations.list_inputs(name for name in names if name in relations)
+    return sum(len(each.sql) for each in inputs if isinstance(each, ViewDefinition))
 
 
 def require_readable(relations: Relations, names: Iterable[str], user: User) -> None:
@@ -82,26 +90,35 @@ def _get_own_view(relations: Relations, name: str, user: User) -> ViewDefinition
     return view
 
 
-def plan_dependent_drops(relations: Relations, name: str, is_cascading: bool, user: User) -> _Writes:
+def plan_dependent_drops(relations: Relations, name: str, is_cascading: bool) -> _Writes:
+    """As in PostgreSQL, CASCADE also drops the views of other users."""
     views = relations.list_dependent_views(name)
     if views and not is_cascading:
         raise build_invalid_error(f'cannot drop "{name}", because view "{views[0].name}" reads it; add CASCADE')
-    return {SQL_VIEWS_PREFIX + _get_own_view(relations, view.name, user).name: None for view in views}
+    return {SQL_VIEWS_PREFIX + view.name: None for view in views}
 
 
-def check_dependent_views(relations: Relations, altered: TableSchema, column_name: str) -> None:
-    """Refuse to drop a column that a view reads. `altered` is its table without it.
+def plan_column_drop(relations: Relations, altered: TableSchema, statement: DropColumn) -> _Writes:
+    """Drop the views that read the column, or refuse without CASCADE. `altered` is its table without it.
 
     The view's text may remain valid with another meaning, as when GROUP BY then finds an alias of the same name.
     """
-    changed = Relations({**relations.tables, altered.name: altered}, relations.views)
-    for view in relations.list_dependent_views(altered.name):
+    changed, writes = Relations({**relations.tables, altered.name: altered}, relations.views), _Writes()
+    views = relations.list_dependent_views(altered.name)
+    for view in sorted(views, key=lambda view: len(relations.list_inputs([view.name]))):  # Each after its inputs.
+        if SQL_VIEWS_PREFIX + view.name in writes:
+            continue
         try:
             is_unchanged = changed.plan_view(view).stage == relations.plan_view(view).stage
         except DraftmarkError:
             is_unchanged = False
-        if not is_unchanged:
-            raise build_invalid_error(f'cannot drop column "{column_name}", because view "{view.name}" reads it')
+        if is_unchanged:
+            continue
+        if not statement.is_cascading:
+            message = f'cannot drop column "{statement.column_name}", because view "{view.name}" reads it'
+            raise build_invalid_error(f"{message}; add CASCADE")
+        writes |= {SQL_VIEWS_PREFIX + view.name: None, **plan_dependent_drops(relations, view.name, True)}
+    return writes
 
 
 def _plan_creation(relations: Relations, statement: CreateView, user: User) -> _Writes:
@@ -129,4 +146,4 @@ def plan_view_writes(relations: Relations, statement: CreateView | DropView | Re
     if statement.if_exists and statement.view_name not in relations:
         return {}
     name = _get_own_view(relations, statement.view_name, user).name
-    return {SQL_VIEWS_PREFIX + name: None, **plan_dependent_drops(relations, name, statement.is_cascading, user)}
+    return {SQL_VIEWS_PREFIX + name: None, **plan_dependent_drops(relations, name, statement.is_cascading)}

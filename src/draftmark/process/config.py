@@ -84,4 +84,4 @@ class GatewayConfig(ProcessConfig):
     process_index: int = 0  # Among the gateways that one command starts.
     ldap: LdapConfig | None = None
     oidc: OidcConfig | None = None
-    group_roles: tuple[tuple[str, str], ...] = ()  # (group, role). Without any, a group maps to the role of its name.
+    group_roles: tuple[tuple[str, str], ...] = ()  # (group, role).

@@ -77,6 +77,16 @@ class _CacheImplementation(caching.CompileResultCacheImpl):
 class _KernelCache(caching.FunctionCache):
     _impl_class = _CacheImplementation
 
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        """The files are not synced, so a power loss can damage them. Without them, the kernel is compiled again."""
+        try:
+            return super().load_overload(signature, context)
+        except Exception:  # Unpickling raises errors of many types.
+            for path in Path(self.cache_path).glob(f"{self._impl.filename_base}.*"):
+                with suppress(OSError):
+                    path.unlink()
+            return None
+
     def save_overload(self, signature: Any, result: Any) -> None:
         """Save under a lock, or two processes could give one file name to two signatures. Delete older digests."""
         directory = Path(self.cache_path)

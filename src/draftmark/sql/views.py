@@ -129,7 +129,7 @@ class Relations:
 
     def inline_views(self, select: Select) -> Select:
         """Return `select` in terms of tables only."""
-        table_names, query_count = dict[str, None](), 0
+        table_names, query_count, text_lengths = dict[str, None](), 0, list[int]()
 
         def count_query() -> None:
             nonlocal query_count
@@ -141,6 +141,7 @@ class Relations:
                 table_names[relation.name] = None
                 return replace(source, table_name=relation.name)
             bindings = {binding.name: binding for binding in relation.bindings}
+            text_lengths.append(len(relation.sql))
 
             def replace_bound_table(inner: FromItem) -> FromItem:
                 bound = self.get_bound_relation(binding := bindings[inner.table_name or ""])
@@ -155,7 +156,7 @@ class Relations:
             select.query, lambda source: replace_table(source, self.get_relation(source.table_name or "")), count_query
         )
         query = replace(query, table_names=tuple(table_names))
-        return Select(next(iter(table_names), None), query, target=select.target)
+        return Select(next(iter(table_names), None), query, target=select.target, view_text_length=sum(text_lengths))
 
     def plan_view(self, view: ViewDefinition) -> SelectPlan:
         """Return the plan that `view` would have among these relations, or raise its error."""

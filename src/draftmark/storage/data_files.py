@@ -16,6 +16,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.files import delete_file
 
 _PIECE_PAGE_COUNT = 8  # Pages are verified while they are still in the CPU's second-level cache.
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # These say nothing about the file.
 
 
 class FileInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -61,9 +62,9 @@ class DataFile:
             finally:
                 os.close(descriptor)
         except OSError as error:
-            if error.errno in (errno.ENOENT, errno.EIO):
-                raise self._create_error(error.strerror, error.errno == errno.EIO) from None
-            raise
+            if error.errno in _RESOURCE_ERRORS:
+                raise
+            raise self._create_error(error.strerror, error.errno != errno.ENOENT) from None
 
     def _verify_bytes(self, data: bytes | memoryview, offset: int, checksum: int) -> None:
         if xxhash.xxh3_64_intdigest(data) != checksum:

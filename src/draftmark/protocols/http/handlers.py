@@ -65,7 +65,7 @@ class Handlers:
                 chunks = await _read_query_body(request, reservation)
             with PriorityRequest():
                 query = _decode_query(request, chunks)
-                if copy := find_copy(query.sql):
+                if copy := await find_copy(query.sql, request.user.name):
                     query = msgspec.structs.replace(query, sql=copy.query.bind_parameters([]))
                 result = await self._gateway.execute_statement(query, request.user)
         finally:

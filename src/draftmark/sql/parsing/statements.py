@@ -31,6 +31,7 @@ class Select(msgspec.Struct, frozen=True, gc=False):
     query: Query
     template: QueryTemplate | None = None
     target: InsertTarget | None = None  # The columns to which the outputs are converted.
+    view_text_length: int = 0  # Of the views that were inlined into it.
 
 
 class Explain(msgspec.Struct, frozen=True):
@@ -87,7 +88,7 @@ class DropColumn(msgspec.Struct, frozen=True):
     table_name: str
     column_name: str
     if_exists: bool = False
-    is_cascading: bool = False  # Whether the generated columns that read it are dropped too.
+    is_cascading: bool = False  # Whether the generated columns and views that read it are dropped too.
 
 
 class RenameColumn(msgspec.Struct, frozen=True):
