@@ -163,7 +163,7 @@ async def test_deltas_answer_until_their_window_is_built_but_not_after_a_deletio
 
 
 @pytest.mark.parametrize("damage", ["none", "body", "trailer", "empty"])
-async def test_restart_reuses_only_intact_runs(host, monkeypatch, damage):
+async def test_restart_reuses_only_intact_runs(host, damage):
     record = host.create_record(0, 1)
     await load_view(host.start_process(), record)
     (path,) = (path for path in host.list_run_files() if path.suffix == ".run")
@@ -172,7 +172,7 @@ async def test_restart_reuses_only_intact_runs(host, monkeypatch, damage):
     middle, zeros = len(content) // 2, bytes(4096)
     damaged = {"body": content[:middle] + zeros + content[middle + 4096 :], "trailer": content[:-9], "empty": b""}
     path.write_bytes(damaged.get(damage, content))
-    monkeypatch.setattr(run_files, "_PROCESS_START_TIME_S", path.stat().st_mtime + 0.001)
+    os.utime(path, (2**32, 2**32))  # The clock is behind the file's time.
     assert_lane_counts(await load_view(host.start_process(), record), 0, 1)
     assert len(host.built_digests) == 1 + (damage != "none")
 

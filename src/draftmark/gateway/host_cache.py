@@ -98,7 +98,7 @@ class HostCache:
                     return cached
                 content = await produce()
                 await self.access_disk(len(content), store.write_file, key, content)
-                cached = await self.access_disk(len(content), store.map_file, key, False)
+                cached = await self.access_disk(len(content), store.map_file, key)
                 if len(content) >= _MIN_LARGE_BYTES:  # Freeing it takes too long for the event loop.
                     asyncio.get_running_loop().call_later(_RELEASE_DELAY_S, self._release_buffers, [content])
                 return cached or content

@@ -1,12 +1,13 @@
 """The files of runs. A run is the sum of consecutive model files of one table, in the layout that queries read.
 
-A run's file has the format of `model.container`, then its MessagePack `RunInfo`, then a trailer with the length of that
-and a checksum. It is a cache, which only the same source code reads.
+A run's file has the format of `model.container`, then its MessagePack `RunInfo`, then a trailer with the length and the
+checksum of that, and the checksum of the whole. It is a cache, which only the same source code reads.
 """
 
 import contextlib
 import fcntl
 import functools
+import logging
 import mmap
 import os
 import struct
@@ -21,17 +22,19 @@ import numpy as np
 import xxhash
 
 from draftmark.controller.view import RowRange
+from draftmark.gateway.runs.shared_copies import open_shared_copy
 from draftmark.model.container import unpack_arrays
 from draftmark.model.estimation.store import StoredSynopsis
 from draftmark.process.kernel_cache import compute_source_digest
 from draftmark.storage.model_files import Buffer, ModelFileStore, compute_digest
 
-_TRAILER = struct.Struct("<Q32s")
+logger = logging.getLogger(__name__)
+
+_TRAILER = struct.Struct("<QQ32s")
 _SOURCE_DIGEST = compute_source_digest(Path(__file__).with_name("building.py"))
 _RUN_SUFFIX = ".run"
 _LOCK_TIMEOUT_S = 5.0  # A build whose lock has no heartbeat for this long no longer reserves its rows.
 _UNUSED_FILE_TIMEOUT_S = 10.0
-_PROCESS_START_TIME_S = time.time()
 
 
 class RunInfo(msgspec.Struct, frozen=True, dict=True):
@@ -65,14 +68,22 @@ def append_trailer(body_parts: Sequence[Buffer], info: RunInfo | None) -> list[B
     hasher, parts = xxhash.xxh3_128(), [*body_parts, msgspec.msgpack.encode(info)]
     for part in parts:
         hasher.update(part)
-    return [*parts, _TRAILER.pack(len(parts[-1]), hasher.hexdigest().encode())]
+    return [*parts, _TRAILER.pack(len(parts[-1]), xxhash.xxh3_64_intdigest(parts[-1]), hasher.hexdigest().encode())]
 
 
 def _split_file(content: memoryview) -> tuple[memoryview, memoryview, bytes]:
     """Return the body, the encoded info and the checksum."""
-    info_bytes, checksum = _TRAILER.unpack(content[-_TRAILER.size :])
+    info_bytes, _, checksum = _TRAILER.unpack(content[-_TRAILER.size :])
     info_start = -_TRAILER.size - info_bytes
     return content[:info_start], content[info_start : -_TRAILER.size], checksum
+
+
+def _is_intact(content: memoryview) -> bool:
+    if len(content) < _TRAILER.size:
+        return False
+    _, info_checksum, checksum = _TRAILER.unpack(content[-_TRAILER.size :])
+    is_info_intact = xxhash.xxh3_64_intdigest(_split_file(content)[1]) == info_checksum
+    return is_info_intact and compute_digest(content[: -_TRAILER.size]).encode() == checksum
 
 
 def unpack_body(content: memoryview, header_type: Any) -> Any:
@@ -93,6 +104,12 @@ class Listing(NamedTuple):
     busy_ranges: list[tuple[int, int]]  # The start and end ticks of the runs that some process is building.
 
 
+class _Mapping(NamedTuple):
+    path: str
+    owner: object
+    reference: weakref.ref[np.ndarray]  # To the array that its users share.
+
+
 def format_key(table_id: str, name: str) -> str:
     return f"{compute_digest((_SOURCE_DIGEST + table_id).encode())}/{name}"
 
@@ -105,30 +122,23 @@ class RunDirectory(ModelFileStore):
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory, is_durable=False)
-        self._mappings: dict[mmap.mmap, weakref.ref[np.ndarray]] = {}
+        self._mappings: dict[int, _Mapping] = {}  # By id of the owner.
 
     def get_path(self, digest: str) -> Path:
         return self.directory / digest
 
     def map_file(self, digest: str, verify_checksum: bool = True) -> memoryview | None:
-        """Only a file that is older than this process is verified: a power loss may have damaged it."""
+        """Map the host's copy in memory, which is always verified, and which later damage to the file cannot reach."""
         path = self.get_path(digest)
         try:
-            with path.open("rb") as file:
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                is_old = verify_checksum and os.fstat(file.fileno()).st_mtime < _PROCESS_START_TIME_S
-                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)  # It duplicates the descriptor.
-            data = np.frombuffer(mapping, np.uint8)
-            if is_old and compute_digest(data.data[: -_TRAILER.size]).encode() != _split_file(data.data)[2]:
-                raise ValueError("the content does not match its checksum")
-        except (FileNotFoundError, BlockingIOError):
+            data = open_shared_copy(path, "draftmark-" + compute_digest(digest.encode()), _is_intact)
+        except FileNotFoundError:
             return None
-        except (ValueError, struct.error):
+        if data is None:
+            logger.warning("deleting the damaged cache file %s", path)
             path.unlink(missing_ok=True)
             return None
-        with contextlib.suppress(OSError):  # Only some kernels have huge pages.
-            mapping.madvise(mmap.MADV_HUGEPAGE)
-        self._mappings[mapping] = weakref.ref(data)
+        self._mappings[id(data.base)] = _Mapping(str(path), data.base, weakref.ref(data))
         return data.data
 
     def list_runs(self, table_id: str, known_infos: dict[str, RunInfo]) -> Listing:
@@ -149,11 +159,12 @@ class RunDirectory(ModelFileStore):
 
         Unmapping a large file takes too long for the event loop, which is where the last query releases it.
         """
-        for mapping, reference in list(self._mappings.items()):
-            if reference() is None:
-                del self._mappings[mapping]
+        for key in [key for key, mapping in self._mappings.copy().items() if mapping.reference() is None]:
+            self._mappings.pop(key, None)
+        mapped_paths = {mapping.path for mapping in self._mappings.copy().values()}
         for directory, _, names in os.walk(self.directory, topdown=False):
-            for path in (*(Path(directory, name) for name in names), Path(directory)):
+            unmapped_paths = [each for name in names if (each := f"{directory}/{name}") not in mapped_paths]
+            for path in map(Path, unmapped_paths + [directory] * (len(unmapped_paths) == len(names))):
                 with contextlib.suppress(OSError):
                     if path != self.directory and abs(time.time() - path.stat().st_mtime) > grace_s:
                         _delete_unless_used(path)
@@ -171,12 +182,12 @@ def _delete_unless_used(path: Path) -> None:
 
 def _read_info(path: Path) -> RunInfo | None:
     """Return None for a damaged file, which is deleted."""
-    try:
-        with path.open("rb") as file:
-            content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        if (info := msgspec.msgpack.decode(_split_file(content)[1], type=RunInfo)).name == path.name:
+    with contextlib.suppress(OSError, struct.error), path.open("rb", buffering=0) as file:
+        trailer_start = file.seek(-_TRAILER.size, os.SEEK_END)
+        info_bytes, info_checksum, _ = _TRAILER.unpack(file.read(_TRAILER.size))
+        content = os.pread(file.fileno(), info_bytes, trailer_start - info_bytes) if info_bytes < trailer_start else b""
+        is_intact = content and xxhash.xxh3_64_intdigest(content) == info_checksum
+        if is_intact and (info := msgspec.msgpack.decode(content, type=RunInfo)).name == path.name:
             return info
-    except (ValueError, struct.error):
-        pass
     path.unlink()
     return None
