@@ -118,7 +118,9 @@ def test_released_directory_opens_whole(archive_path, tmp_path):
             crash_values = expectations.get("crash_values")
             check_catalog(url, session, {*TABLE_OPTIONS, CRASH_TABLE_NAME} if crash_values else set(TABLE_OPTIONS))
             check_writes(writer, expectations)
-            writer.run_query("ALTER TABLE settled ADD added_by_writer BIGINT")
+            has_owners = archive_path.name >= "0.5.0"
+            response = writer.post_query("ALTER TABLE settled ADD added_by_writer BIGINT", timeout_ms=120_000)
+            assert response.status_code == (403 if has_owners else 200), response.text
             if crash_values:
                 poll_until(lambda: all(path.read_bytes() != content for path, content in manifests.items()))
                 assert session.run_query(CRASH_QUERY, mode="exact")["rows"][0][::3] == crash_values

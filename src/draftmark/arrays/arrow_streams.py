@@ -38,4 +38,6 @@ def encode_messages(rows: pa.Table, schema: pa.Schema) -> list[memoryview]:
 
 def _write_stream(sink: pa.NativeFile | _BufferList, rows: pa.Table | pa.RecordBatch) -> None:
     with pa.ipc.new_stream(sink, rows.schema, options=WRITE_OPTIONS) as writer:
-        writer.write(rows)
+        # Arrow writes an invalid message for a table's empty slice at an offset.
+        for batch in filter(len, rows.to_batches()) if isinstance(rows, pa.Table) else [rows]:
+            writer.write_batch(batch)

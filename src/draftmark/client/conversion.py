@@ -75,6 +75,7 @@ def _convert_column(name: object, values: Any) -> Any:
         raise TypeError(f"column {name!r}: expected a sequence of values, got {type(values).__name__}")
     if isinstance(values, np.ndarray) and values.dtype.kind in "SU":
         values = values.astype(object)  # Arrow truncates fixed-width strings at a NUL.
+    values = _remove_unit_multiplier(values)
     is_typed = not isinstance(values, Iterable) or any(hasattr(values, key) for key in _TYPED_ARRAY_ATTRIBUTES)
     if is_typed and not _is_object_dtype(getattr(values, "dtype", None)):
         return values
@@ -88,6 +89,8 @@ def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array 
     kinds = set(map(type, values)) - {type(None)}
     if kinds & {np.float16, np.longdouble}:
         values = list(map(_convert_unsupported_float, values))
+    if np.datetime64 in kinds:
+        values = list(map(_remove_unit_multiplier, values))
     if {int, Decimal} <= kinds:  # Arrow infers the precision from the decimals alone.
         values = [Decimal(value) if type(value) is int else value for value in values]
     checked_types = (date, time, timedelta, *_NESTED_TYPES, *(_UNMIXABLE_TYPES if len(kinds) > 1 else ()))
@@ -105,6 +108,14 @@ def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array 
     if len(forms) > 1 or any(isinstance(value, time) and value.tzinfo for value in present[:1]):
         return pa.array([None if value is None else value.isoformat() for value in values])
     return pa.array(values)
+
+
+def _remove_unit_multiplier(values: Any) -> Any:
+    """Arrow reads datetime64[10s] as datetime64[s]."""
+    if isinstance(values, np.ndarray | np.datetime64) and values.dtype.kind == "M":
+        unit, multiplier = np.datetime_data(values.dtype)
+        return values if multiplier == 1 else values.astype(f"datetime64[{unit}]")
+    return values
 
 
 def _convert_unsupported_float(value: Any) -> Any:

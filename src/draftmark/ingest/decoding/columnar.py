@@ -191,22 +191,23 @@ class _PandasMetadata(msgspec.Struct):
     index_columns: list[str | _RangeIndex]
 
 
-def _read_range_indices(file: pyarrow.parquet.ParquetFile) -> dict[str, range]:
+def read_range_indices(schema: pa.Schema) -> dict[str, range]:
     """Return the named indices that pandas saves only in the metadata, such as consecutive years or ids."""
-    text = (file.metadata.metadata or {}).get(b"pandas", b"")
+    if not (text := (schema.metadata or {}).get(b"pandas")):
+        return {}
     try:
-        ranges = {
+        return {
             index.name: range(index.start, index.stop, index.step)
             for index in msgspec.json.decode(text, type=_PandasMetadata).index_columns[:1]
-            if isinstance(index, _RangeIndex) and index.name and index.name not in file.schema_arrow.names
+            if isinstance(index, _RangeIndex) and index.name and index.name not in schema.names
         }
-    except (ValueError, RecursionError):  # Absent, or not the metadata of pandas.
+    except (ValueError, RecursionError):  # Not the metadata of pandas.
         return {}
-    return {name: values for name, values in ranges.items() if len(values) == file.metadata.num_rows}
 
 
 def _read_batches(file: pyarrow.parquet.ParquetFile, batch_row_count: int) -> Iterator[pa.RecordBatch]:
-    row_count, range_indices = 0, _read_range_indices(file)
+    row_count, ranges = 0, read_range_indices(file.schema_arrow)
+    range_indices = {name: values for name, values in ranges.items() if len(values) == file.metadata.num_rows}
     for batch in file.iter_batches(batch_row_count, use_threads=False):
         validate_table(pa.Table.from_batches([batch]))
         for name, values in range_indices.items():

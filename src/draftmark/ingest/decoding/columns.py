@@ -1,6 +1,6 @@
 """Conversion of an Arrow table with any column types to a table's canonical, validated rows."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -11,10 +11,10 @@ from draftmark.catalog.schema import Column, TableSchema
 from draftmark.catalog.storage_types import ARROW_TYPES, StorageType
 from draftmark.errors import ErrorCode
 from draftmark.ingest.decoding.blocks import choose_notation, get_text_kind
-from draftmark.ingest.decoding.columnar import VIEW_TYPES, measure_views
+from draftmark.ingest.decoding.columnar import VIEW_TYPES, measure_views, read_range_indices
 from draftmark.ingest.decoding.decimals import convert_decimals
-from draftmark.ingest.decoding.limits import AmbiguousInputError, InvalidCellError, check_decoded_size
-from draftmark.ingest.decoding.names import match_columns
+from draftmark.ingest.decoding.limits import AmbiguousInputError, InvalidCellError, check_decoded_size, make_input_error
+from draftmark.ingest.decoding.names import are_names_alike, match_columns
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.null_markers import replace_epoch_marker, replace_null_marker, replace_number_marker
 from draftmark.ingest.decoding.numbers import convert_numbers, detect_decimal_mark
@@ -38,6 +38,7 @@ def convert_table(
     inputs = dict(zip(match_columns(schema, table.column_names), table.columns, strict=True))
     if table.num_rows == 0:
         return schema.to_arrow().empty_table()
+    _check_absent_indices(schema, table, inputs, notation)
     arrays: dict[str, pa.Array] = {}
     fields = dict(zip(inputs, table.schema, strict=True))
     notations: dict[str, Notation] = {}  # Of the columns whose strings are parsed.
@@ -71,6 +72,21 @@ def convert_table(
         error_type = AmbiguousInputError if error.is_ambiguous else InvalidCellError
         raise error_type(ErrorCode.INVALID_ROW, f'row {row_number}, column "{column.name}": {error.cause}') from None
     return pa.Table.from_arrays(list(arrays.values()), schema=schema.to_arrow())
+
+
+def _check_absent_indices(
+    schema: TableSchema, table: pa.Table, input_names: Collection[str], notation: Notation
+) -> None:
+    """The range of a pandas index says nothing about the rows of a table that was split, filtered or sorted since."""
+    for name in read_range_indices(table.schema):
+        if any(are_names_alike(name, each) for each in notation.excluded_names):
+            continue
+        if any(are_names_alike(name, each.name) for each in schema.columns if each.name not in input_names):
+            raise make_input_error(
+                f'column "{name}" is only a range in the metadata of pandas, which may not match these rows; '
+                "call reset_index() on the DataFrame first"
+            )
+        notation.omissions.add(f'the pandas index "{name}", which is only a range in the metadata')
 
 
 def _refuse_opaque_type(field: pa.Field) -> None:
