@@ -215,6 +215,9 @@ def test_load_reads_prefixes_globs_and_objects_from_s3(run_command, tmp_path, mo
         run_command("load", "--create", "load_brackets", "s3://exports/b[1].csv", "s3://exports/c[1]/")
         assert read_value(run_command, "SELECT SUM(x) FROM load_brackets", "--mode", "exact") == 301
         assert "Loaded 1 rows" in run_command("load", "load_brackets", "s3://exports/b[12].csv").stdout
+        with file_system.open_output_stream("exports/a/combined.csv") as stream:
+            stream.write(b"x,day\n1,1\n2,2\n")
+        assert "Loaded 2 rows" in run_command("load", "--create", "load_directories", "s3://exports/a/*/").stdout
         monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
         assert "ACCESS_DENIED" in run_command("load", "load_s3", "s3://exports/a", exit_code=1).stderr
 

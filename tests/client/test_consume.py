@@ -720,3 +720,28 @@ def test_nested_fields_are_stored_and_unknown_ones_counted(cluster, client, tabl
     with Session(cluster.gateways[1].http_url, cluster.token) as session:
         metrics = session.get("/metrics").text
     assert f'draftmark_stream_skipped_field_count{{table="{table}",topic="{table}"}} 6.0' in metrics
+
+
+def test_consumer_that_stops_at_a_dropped_column_releases_its_batch(client, table, producer, start_consumer):
+    client.query(f"ALTER TABLE {table} ADD COLUMN note TEXT")
+    produced_ids = []
+
+    def produce_record():
+        producer.produce(table, b'{"id": %d, "note": "x"}' % len(produced_ids), partition=0)
+        produced_ids.append(len(produced_ids))
+        producer.flush()
+
+    stop = threading.Event()
+    produce_record()
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(lambda: [produce_record() for _ in iter(lambda: stop.wait(0.02), True)])
+        try:
+            consumer = start_consumer()
+            asyncio.run(wait_until(lambda: read_ids(client, table), 120))
+            client.query(f"ALTER TABLE {table} DROP COLUMN note")
+            assert consumer.wait(120) == 1
+        finally:
+            stop.set()
+    consumer = start_consumer("--exclude-column", "note")
+    asyncio.run(wait_until(lambda: consumer.poll() or read_ids(client, table) == produced_ids, 120))
+    assert consumer.poll() is None

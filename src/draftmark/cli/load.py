@@ -14,6 +14,7 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
+from draftmark.catalog.column_types import ColumnType
 from draftmark.catalog.schema import REPLACING_NAME_PREFIX, Column, TableSchema
 from draftmark.cli.connection import pass_client
 from draftmark.cli.load_inputs import (
@@ -143,8 +144,9 @@ def load(
             except DraftmarkError as error:
                 if error.code is not ErrorCode.ALREADY_EXISTS:
                     raise
-                schema = client.get_table(schema.name)  # A concurrent load has created it.
+                inferred, schema = schema, client.get_table(schema.name)  # A concurrent load has created it.
                 _check_declared_types(schema, declared_columns)
+                _check_inferred_types(schema, inferred)
                 validated_files = validate_files(files, partial(validate_file, schema=schema, progress=progress))
             loader = FileLoader(client, schema, files, load_id)
         insert_file = partial(loader.insert_file, parallelism=parallelism)
@@ -192,6 +194,19 @@ def _check_declared_types(schema: TableSchema, declared_columns: tuple[Column, .
         if column.type_name != declared.type_name:
             message = f'column "{column.name}" of table "{schema.name}" is already {column.type_name}'
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"--column-type: {message}, not {declared.type_name}")
+
+
+def _check_inferred_types(schema: TableSchema, inferred: TableSchema) -> None:
+    """Refuse the table of a concurrent load if a column would drop leading zeros or times of day of these files."""
+    names = match_columns(schema, [column.name for column in inferred.columns])
+    for column, own in zip(map(schema.get_column, names), inferred.columns, strict=True):
+        is_narrower = own.type is ColumnType.TEXT or (own.type, column.type) == (ColumnType.TIMESTAMP, ColumnType.DATE)
+        if is_narrower and column.type is not own.type:
+            raise DraftmarkError(
+                ErrorCode.INVALID_REQUEST,
+                f'a concurrent load has created column "{column.name}" as {column.type_name}, but these files need '
+                f"{own.type_name}; drop the table and pass --column-type, or run this again to convert the values",
+            )
 
 
 def _format_create_table(schema: TableSchema, is_local: bool) -> str:
@@ -261,7 +276,7 @@ def _store_files(
     progress: Progress,
 ) -> int:
     """Return the number of rows that were not visible before. A repeated part gets the watermark of the original."""
-    answer = _read_watermark(client, schema)
+    answer = client.query("SELECT 1", mode="model", timeout_ms=_QUERY_TIMEOUT_MS)  # The table may have no models now.
     earlier_watermark = min(item or "" for item in (answer.watermark, *answer.lagging_shards.values()))
     task = progress.add_task("Loading", total=sum(file.row_count for file in files))
     new_row_count = 0

@@ -119,7 +119,7 @@ def open_files(
         with name_file_in_errors(name):
             if not path.is_file():
                 raise DraftmarkError(ErrorCode.INVALID_REQUEST, "not a regular file; pass - to read standard input")
-            partitions = parse_partitions(path) if has_partitions and name != "-" else {}
+            partitions = parse_partitions(path, empty_value="") if has_partitions and name != "-" else {}
             files[name] = InputFile(path, dataclasses.replace(notation), partitions)
     is_skipping = notation.empty_rows == "skip" or (notation.header_line or 1) > 1
     if is_skipping and all(file.format_name != "CSV" for file in files.values()):

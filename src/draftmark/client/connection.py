@@ -18,6 +18,7 @@ import pyarrow as pa
 
 from draftmark.arrays.arrow_streams import encode_stream_bytes
 from draftmark.catalog.schema import TableSchema
+from draftmark.catalog.ticks import format_watermark, parse_watermark
 from draftmark.client.answer import Answer, decode_answer
 from draftmark.client.batching import (
     MAX_PART_BYTES,
@@ -93,7 +94,8 @@ class Client:
         is_ddl, is_insert = _QUERY_PATTERN.match(text) is None, _INSERT_PATTERN.match(text) is not None
         is_idempotent, request_id = is_insert or not is_ddl, is_insert and uuid.uuid4().hex
         if self._min_watermark and not is_ddl and "as_of" not in request:
-            request["min_watermark"] = max(request.get("min_watermark", ""), self._min_watermark)
+            watermarks = filter(None, [request.get("min_watermark"), self._min_watermark])
+            request["min_watermark"] = format_watermark(max(parse_watermark(str(each)) for each in watermarks))
         if is_ddl or request.get("mode") == "exact":
             server_timeout_ms = 600_000 if is_ddl else 60_000
         else:

@@ -18,10 +18,16 @@ _HEADER_BYTES = 5  # A zero byte and the schema id.
 _SCHEMA_NOT_FOUND = 40403
 _REGISTRY_TIMEOUT_S = 30.0
 _MAX_DECIMAL_BYTES = _MAX_DECIMAL_SCALE = 1000
-_FLOAT_TYPE = {"type": "float", "logicalType": "draftmark-shortest"}
+_FLOAT_TYPES = {name: {"type": name, "logicalType": "draftmark-shortest"} for name in ("float", "double")}
 
-# A float stands for its shortest text, but fastavro widens 2.675 to 2.674999952316284.
-fastavro.read.LOGICAL_READERS["float-draftmark-shortest"] = lambda value, *_: float(str(np.float32(value)))
+# A float stands for its shortest text, but fastavro widens 2.675 to 2.674999952316284. The shortest text of a large
+# whole number is another integer, so that one keeps all its digits.
+fastavro.read.LOGICAL_READERS["float-draftmark-shortest"] = lambda value, *_: (
+    int(value) if 2.0**24 < abs(value) <= 2.0**63 else float(str(np.float32(value)))
+)
+fastavro.read.LOGICAL_READERS["double-draftmark-shortest"] = lambda value, *_: (
+    int(value) if 2.0**53 < abs(value) <= 2.0**63 else value
+)
 _encode_json = json.JSONEncoder(
     default=lambda value: format_bytes(value) if isinstance(value, bytes) else str(value)
 ).encode
@@ -136,9 +142,9 @@ def _mark_floats(schema: Any) -> Any:
     if isinstance(schema, list):
         return list(map(_mark_floats, schema))
     if not isinstance(schema, dict):
-        return _FLOAT_TYPE if schema == "float" else schema
-    if schema.get("type") == "float":
-        return schema | _FLOAT_TYPE
+        return _FLOAT_TYPES.get(schema, schema)
+    if schema.get("type") in ("float", "double"):
+        return schema | _FLOAT_TYPES[schema["type"]]
     if "fields" in schema:
         return schema | {"fields": [field | {"type": _mark_floats(field["type"])} for field in schema["fields"]]}
     return schema | {key: _mark_floats(schema[key]) for key in ("items", "values") if key in schema}

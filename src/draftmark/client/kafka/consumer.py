@@ -112,6 +112,11 @@ class TopicConsumer:
                 self._consume_topic(name_prefix, should_stop)
             except DivergedLogError as error:
                 raise DraftmarkError(error.code, f"{error}; {self._format_divergence_advice(name_prefix)}") from None
+            except DraftmarkError as error:
+                if not error.retryable:  # The restart may have other options or columns, and could not repeat a batch.
+                    with suppress(DraftmarkError):
+                        self._release_batches()
+                raise
 
     def _consume_topic(self, name_prefix: str, should_stop: Callable[[], bool]) -> None:
         with ThreadPoolExecutor(_THREAD_COUNT, "partition") as executor:

@@ -9,6 +9,7 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
+from draftmark.catalog.column_types import ColumnType
 from draftmark.catalog.schema import TableSchema
 from draftmark.ingest.decoding.blocks import NumberedRows, TextKind, create_text_field
 from draftmark.ingest.decoding.body import translate_read_errors
@@ -97,11 +98,15 @@ class InputFile:
     def _add_partition(self, rows: pa.Table, name: str, value: str | None, schema: TableSchema | None) -> pa.Table:
         if re.search("[\ud800-\udfff\ufffd]", f"{name}{value}"):
             raise make_input_error(f"the directory name {name}={value} is not UTF-8, once percent-decoded; rename it")
+        own_names = [item for item in rows.column_names if spell_name(item) == spell_name(name)][:1]
+        if value == "":  # An empty text, unless the column has another type, or the file itself has NULL.
+            column = schema and schema.get_column(match_columns(schema, [name])[0])
+            is_null = own_names and rows[own_names[0]].null_count == rows.num_rows
+            value = "" if column and column.type is ColumnType.TEXT and not is_null else None
         values = pa.repeat(pa.scalar(value, pa.string()), rows.num_rows)
         field = create_text_field(name, TextKind.DIRECTORY_NAME)
-        own_names = [item for item in rows.column_names if spell_name(item) == spell_name(name)][:1]
         if not own_names or rows[own_names[0]].null_count == rows.num_rows:
-            if rows.num_rows and value is not None:
+            if rows.num_rows and value:
                 self._added_partitions[spell_name(name)] = value
             return rows.drop_columns(own_names).append_column(field, values)
         if schema is not None:

@@ -88,19 +88,22 @@ def refuse_table_formats(paths: Iterable[Path]) -> None:
         raise DraftmarkError(ErrorCode.UNSUPPORTED, f"{message}; export the table as Parquet")
 
 
-def parse_partitions(path: Path) -> dict[str, str | None]:
+def parse_partitions(path: Path, empty_value: str | None = None) -> dict[str, str | None]:
     """Return the values of the NAME=VALUE directories above `path`, which do not depend on the working directory.
 
     A path through a link has the values of its target, unless it has a value that the target lacks.
+    In a file's key, which is a stored format, an empty value counts as NULL.
     """
-    own_values, target_values = _parse_directories(os.path.abspath(path)), _parse_directories(os.path.realpath(path))
+    own_values, target_values = (
+        _parse_directories(each, empty_value) for each in (os.path.abspath(path), os.path.realpath(path))
+    )
     return target_values if own_values.items() <= target_values.items() else own_values
 
 
-def _parse_directories(absolute_path: str) -> dict[str, str | None]:
+def _parse_directories(absolute_path: str, empty_value: str | None) -> dict[str, str | None]:
     segments = (part.partition("=") for part in Path(absolute_path).parent.parts)
     return {
-        unquote(name): None if value in ("", _HIVE_NULL) else unquote(value)
+        unquote(name): None if value == _HIVE_NULL else unquote(value) or empty_value
         for name, separator, value in segments
         if name and separator
     }

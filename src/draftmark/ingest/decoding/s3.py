@@ -43,7 +43,7 @@ def download_objects(url: str, directory: Path) -> str:
                 listed_paths.add(log)
     for log in listed_paths.intersection(list_table_logs(map(Path, keys))):
         (directory / log).mkdir(exist_ok=True)
-    return str(directory.joinpath(*parts))
+    return str(directory.joinpath(*parts)) + "/" * url.endswith("/")  # As on disk, */ matches only directories.
 
 
 def _download_object(file_system: pyarrow.fs.S3FileSystem, key: str, path: Path) -> None:
