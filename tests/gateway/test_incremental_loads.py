@@ -6,6 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.controller.view import TableView, ViewManifest, encode_view
+from draftmark.gateway.manifest_decoder import ManifestDecoder
 from draftmark.gateway.runs import building, dictionaries, dictionary_parts, planning
 from draftmark.gateway.runs.dictionary_parts import create_part, join_parts
 from draftmark.model.estimation.model_set import ModelSet
@@ -100,3 +102,14 @@ def test_run_omits_the_values_that_only_its_plan_has(monkeypatch, is_delta):
     compacted = building._drop_unused_values(building._drop_unused_values(synopsis, "carrier"), "lane")
     assert len(compacted.dictionaries["carrier"]) == 41 < len(synopsis.dictionaries["carrier"]) / 100
     check_synopsis(compacted, rows[-40:])
+
+
+def test_manifest_reuses_the_views_of_unchanged_tables():
+    decoder, old, new = ManifestDecoder(), TableView(retained_tick=1), TableView(retained_tick=2)
+    manifests = [
+        ViewManifest({"same": old, "changed": old, "dropped": old}),
+        ViewManifest({"added": old, "same": old, "changed": new}, (1, 2), {2: None}),
+        ViewManifest(),
+    ]
+    decoded = [decoder.decode_manifest(encode_view(each)) for each in manifests]
+    assert decoded == manifests and decoded[0].tables["same"] is decoded[1].tables["same"]

@@ -10,10 +10,11 @@ import msgspec
 from draftmark.catalog.replaced_rows import list_stored_schemas
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import cancel_tasks
-from draftmark.controller.view import ModelRecord, TableView, ViewManifest, decode_manifest
+from draftmark.controller.view import ModelRecord, TableView, ViewManifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.host_cache import HostCache
+from draftmark.gateway.manifest_decoder import ManifestDecoder
 from draftmark.gateway.runs import planning
 from draftmark.gateway.runs.dictionaries import DictionaryLoader, UnitedDictionaries
 from draftmark.gateway.runs.failures import FailureWeight
@@ -38,6 +39,8 @@ class _Table:
         self.lock = asyncio.Lock()  # For replacing `latest` or its runs.
         self.latest: TableModels | None = None
         self.files = TableFiles((), None, None, 0, 0)  # Of `latest`.
+        # `latest` has all models of this view, and is bound to this schema.
+        self.served_inputs: tuple[TableView, TableSchema | None] | None = None
         self.is_compact = True
         self.is_compacting = False
         self.next_compaction_tick = 0  # Positive if the last plan had no job. The next one waits for this tick.
@@ -51,7 +54,7 @@ class _Table:
         self.blocking_digests: set[str] = set()
 
     def set_files(self, files: TableFiles) -> None:
-        self.files, self.is_compact, self.next_compaction_tick = files, False, 0
+        self.files, self.is_compact, self.next_compaction_tick, self.served_inputs = files, False, 0, None
 
     def has_other_limits(self, budget_bytes: float, view: TableView) -> bool:
         return not 0.8 < budget_bytes / self.files.budget_bytes < 1.25 or view.retention_us != self.files.retention_us
@@ -90,6 +93,7 @@ class ModelCache:
         self._context = context
         self._handle_table_load = handle_table_load
         self._store = RunStore(self.files, context.gateway_config.cache_directory / "runs")
+        self._decoder = ManifestDecoder()
         self._tables: dict[str, _Table] = {}
         self._loads: set[tuple[LoadedManifest, str]] = set()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -120,7 +124,8 @@ class ModelCache:
                 yield from table.runs.failures.list_unloadable_digests()
 
     async def read_manifest(self, reference: FileReference) -> LoadedManifest:
-        return LoadedManifest(reference.digest, decode_manifest(await self.files.read_model_file(reference)))
+        content = bytes(await self.files.read_model_file(reference))
+        return LoadedManifest(reference.digest, self._decoder.decode_manifest(content))
 
     def start_table_loads(self, loaded: LoadedManifest) -> None:
         """Load the tables that `loaded` lacks. A file that has failed before is retried without being waited for."""
@@ -130,6 +135,10 @@ class ModelCache:
             view = loaded.manifest.tables[table_id]
             if (table := self._tables.get(table_id)) is None:
                 table = self._tables[table_id] = _Table(self._store, table_id)
+            inputs = view, schemas.get(table_id)
+            if table.latest and inputs == table.served_inputs and not table.has_other_limits(budget_bytes, view):
+                loaded.tables.setdefault(table_id, table.latest)
+                continue
             future_digests = _list_digests(_list_future_records(view))
             if future_digests and table.prefetch is None and future_digests != table.prefetched_digests:
                 table.prefetch = self._start_task(self._prefetch_table(loaded, table_id, table, budget_bytes))
@@ -141,6 +150,8 @@ class ModelCache:
                 loaded.set_table(table_id, models)
                 if models is table.latest and table.has_other_limits(budget_bytes, view):
                     table.set_files(self._list_files(loaded.manifest, view, records, budget_bytes))
+                if models is table.latest and all(digests) and not future_digests:
+                    table.served_inputs = inputs
             elif (loaded, table_id) not in self._loads:
                 missing = [record for record in records if record.file is None]
                 if not all(record.time_limits for record in missing):
