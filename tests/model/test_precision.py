@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from draftmark.model.estimation.cell_models import TableGuesses
-from draftmark.model.estimation.cell_state import ROWS, SUM, UNSUMMED, VALUES, Predictor, create_cells
+from draftmark.model.estimation.cell_state import RESIDUALS, ROWS, SUM, UNSUMMED, VALUES, Predictor, create_cells
 from draftmark.model.estimation.intervals import CENTER, MEAN, VARIANCE
 from draftmark.model.estimation.priors import fill_priors
 from draftmark.model.estimation.shrinkage import choose_estimates
@@ -28,7 +28,8 @@ def estimate_counts(cells, totals, predictor, intervals, guesses=NO_GUESSES):
     """`intervals` are each cell's (CENTER, LOWER, UPPER, VARIANCE)."""
     results = np.zeros((len(cells), MEAN + 1, VARIANCE + 1))
     results[:, ROWS] = intervals
-    choose_estimates(cells, totals, predictor, guesses, QUANTILE, 0.02, np.array([ROWS]), results)
+    residuals = np.zeros(len(cells), RESIDUALS)
+    choose_estimates(cells, residuals, totals, predictor, guesses, QUANTILE, 0.02, np.array([ROWS]), results)
     return results[:, ROWS, CENTER]
 
 
