@@ -316,13 +316,17 @@ def test_job_that_kills_its_merger_is_split_and_its_parts_stay_apart():
     assert retries.get_max_row_count(now_s + 3600) > 264_000_000
 
 
-def test_load_that_outgrows_each_plan_still_gets_windows():
+@pytest.mark.parametrize(("tick_count", "has_window"), [(10, False), (20, True)])
+def test_load_that_outgrows_a_plan_while_it_is_made_still_gets_windows(tick_count, has_window):
     table = SimulatedTable()
-    table.fitted_rows_per_s, table.fixed_job_s = 10**15, 20.0
-    for tick in range(40):
-        table.advance_tick(int(10_000 * 1.2**tick))
-    assert table.job_counts[JobKind.PLAN] >= 3 and ModelKind.WINDOW in table.list_kinds()
-    table.check_partition()
+    table.job_kinds = set()
+    table.run_ticks(2, 10**6)
+    planned = table.view.models
+    plan = PlanRecord(table.create_file(), table.cut.tick, table.view.row_count, 1, 10**6, MAX_WINDOW_ROW_COUNT)
+    table.run_ticks(tick_count, 10**6)
+    table.view = replace(table.view, plan=plan)
+    jobs = table.policy.plan_jobs([], {JobKind.PLAN, JobKind.WINDOW})
+    assert [(job.kind, job.inputs) for job in jobs] == [(JobKind.PLAN, ()), *[(JobKind.WINDOW, planned)] * has_window]
 
 
 def test_deltas_before_atypical_ones_get_a_window_of_their_own():

@@ -1,0 +1,30 @@
+# Atypical windows
+
+**Problem.** A sum of synopses has the worst of its inputs: the largest limit of each column, the widest buckets, and only the stratum sets and sampled columns that all have.
+Gateways add all windows of a plan. So even with [bounded samples](bugs/large-values-thin-the-sample.md), [grids](bugs/late-rows-fill-dense-grids.md) and
+[dictionaries](bugs/unbounded-text-dictionaries.md), one drifted window would degrade the others.
+
+| Option | Result |
+|---|---|
+| Limits by time range inside a synopsis | Small strata have one bucket, so the new rows still enter the residuals of old ones. It needs a new format. |
+| Renew the plan at once | The drifted window already has the old plan. A pilot of all rows hardly sees a short burst, and each plan reads up to 4 billion rows. |
+| **Label the file, and do not add it to others** | Chosen. No model format changes. |
+
+The merger compares each fitted file with its plan (`model/fitting/drift.py`), and the view records a `PlanFit`. Sums and subtractions inherit the worst label.
+
+| Label | Meaning | Effect |
+|---|---|---|
+| Atypical | Its sizes were divided by over 4, a text lost its strata or sample, or its buckets were widened | Gateways allow two more families of runs, and nodes keep up to 16 such runs apart. The deltas before the first atypical one get their own window. |
+| Degraded | Its sampling rate is under half of today's, or a deletion removed 1% of an atypical file | Likewise. One at a time is fitted again, while its file stays in use. |
+| Unknown | 0.5.0 built it | After `finalize-upgrade`, a job decodes and labels it. One beyond today's limits is degraded. |
+
+Divided sizes, a sample over 1.5 times the planned one, and a lost text also expire the plan. As before, it first serves an eighth of the table's rows.
+Scattered times expire nothing, since no plan fits them, and neither do huge values that the pilot already had.
+
+The first design inspected old files by adding each alone. That thins it to the rate of today's table, which would have widened old rows at every upgrade.
+
+The label is a trailing field of `ModelRecord` and a new key of `BuildResult`, both of which 0.5.0 ignores. A cluster that 0.5.0 had left at ±20.7% was back at its earlier ±1.7%
+within 15 s of `finalize-upgrade`; only the window of 200,000 rows was fitted again.
+
+**Cost.** Up to two more runs, about 1 ms a query each, and only for a table with such a window. In simulated streams of 2M rows without drift, no window of `freight`, `payments`, `wide`,
+`ad_bids` or `cdn_requests` was labelled. With many separate episodes, the smallest neighboring families are added, and share their widths until `OPTIMIZE TABLE`.
