@@ -234,6 +234,7 @@ def run_traffic(directory: Path, plan: LoadPlan, scored_mixes: Sequence[str]) ->
             "queries_per_s": plan.queries_per_s,
             "duration_s": plan.duration_s,
             **Counter(outcome.status for outcome in outcomes),
+            "incomplete": sum(outcome.status != "complete" for outcome in outcomes),
         }
         | summarize_interval(samples[0], samples[-1], outcomes, ingest_run)
         | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "memory_gb": psutil.virtual_memory().used / 1e9},
@@ -243,6 +244,17 @@ def run_traffic(directory: Path, plan: LoadPlan, scored_mixes: Sequence[str]) ->
         kept = [outcome for outcome in scored_futures[mix].result() if items[outcome.query_index].keeps_answer]
         report[mix] = score_outcomes(target, queries, kept)
     return report
+
+
+def list_failures(report: Report, scored_mixes: Sequence[str]) -> list[str]:
+    failures = [f"{count} queries were not answered completely"] if (count := report["total"]["incomplete"]) else []
+    for mix in scored_mixes:
+        scores = report[mix]
+        if not scores["scored"] or scores["cover_95"] < 95:
+            failures.append(f"{mix} covers {scores['cover_95']}% in {scores['scored']} scored answers")
+        names = ("refused", "missing", "empty_unmarked", "zero_width_misses")
+        failures += [f"{mix} has {name}={scores[name]}" for name in names if scores[name]]
+    return failures
 
 
 def main() -> None:
@@ -286,6 +298,8 @@ def main() -> None:
             print(",".join(summary[0]), *rows, sep="\n")
         else:
             print(title, format_summary(summary))
+    if failures := list_failures(report, options.scored_mix):
+        raise SystemExit(f"FAILED: {'; '.join(failures)}")
 
 
 if __name__ == "__main__":

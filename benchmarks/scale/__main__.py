@@ -237,7 +237,7 @@ def pack_spans(settings: Settings, span_directory: Path) -> None:
 @_phases_option
 @click.option("--json", "json_file", type=_PATH)
 def write_report(directories: Sequence[Path], phases: Sequence[Any], json_file: Path | None) -> None:
-    """Summarize the histories of all hosts. Exit with status 1 if a promise was broken."""
+    """Summarize the histories of all hosts. Exit with status 1 on a broken promise or a stale or refused answer."""
     report = build_report(History(directories), [Phase(*phase) for phase in phases])
     print_report(report)
     if json_file:

@@ -42,6 +42,19 @@ def check_promises(history: History) -> list[dict[str, Any]]:
     return missing_records + [{"promise": name} | result for name, result in sorted(checks.items())]
 
 
+def check_progress(history: History) -> list[dict[str, Any]]:
+    """A cluster that refuses every query breaks no promise, and neither does a history without answers."""
+    if not (kinds := history.kinds & {"probes", "queries"}):
+        return []
+    statuses = " UNION ALL ".join(f"SELECT status FROM {kind}" for kind in sorted(kinds))
+    result = history.read_row(f"""
+        SELECT count(*) AS checked_count,
+            count(*) FILTER (status NOT IN ('complete', 'partial')) + (count(*) FILTER (status = 'complete') = 0)::INT
+                AS violation_count
+        FROM ({statuses})""")
+    return [{"promise": "progress: no answer is stale or refused, and some are complete"} | result]
+
+
 def _find_missing_records(history: History) -> list[dict[str, Any]]:
     """Return one violation for each `ingest` run whose acknowledgements do not add up to its planned rows."""
 

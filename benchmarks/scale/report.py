@@ -7,7 +7,7 @@ import pyarrow.compute as pc
 
 from benchmarks.scale.breakdown import break_down_phase, prepare_spans
 from benchmarks.scale.history import History
-from benchmarks.scale.promises import check_promises
+from benchmarks.scale.promises import check_progress, check_promises
 from draftmark.bench.report import Rows, summarize_latencies
 from draftmark.bench.summary import summarize_cells
 
@@ -91,7 +91,7 @@ def build_report(history: History, extra_phases: list[Phase]) -> dict[str, Rows]
     if "probes" in history.kinds:
         statuses = "SELECT run, status, count(*) AS count FROM probes GROUP BY ALL ORDER BY ALL"
         report["probes"] = history.read_table(statuses).to_pylist()
-    if promises := check_promises(history):
+    if promises := check_promises(history) + check_progress(history):
         report["promises"] = promises
     return report
 

@@ -5,7 +5,7 @@ from click.testing import CliRunner
 
 from benchmarks.scale.__main__ import main
 from benchmarks.scale.history import History, write_records
-from benchmarks.scale.promises import check_promises
+from benchmarks.scale.promises import check_progress, check_promises
 
 
 def build_history():
@@ -96,3 +96,12 @@ def test_the_report_fails_if_no_producer_finished(tmp_path):
     result = CliRunner().invoke(main, ["report", str(tmp_path)])
     assert result.exit_code == 1
     assert "acknowledgements for 0 of 15 rows" in result.output
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected_count"),
+    [(["complete", "partial"], 0), (["complete", "stale", "http_503"], 2), (["partial"], 1)],
+)
+def test_stale_and_refused_answers_fail_the_progress_check(statuses, expected_count, tmp_path):
+    write_records(tmp_path, "queries", "run", [{"status": status} for status in statuses])
+    assert [row["violation_count"] for row in check_progress(History([tmp_path]))] == [expected_count]

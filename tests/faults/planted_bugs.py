@@ -63,8 +63,8 @@ def skip_floor_read(patch: Patch) -> None:
     """A gateway serves the view that it has, whatever other gateways have served."""
     acquire_view = ViewCache.acquire_view
 
-    async def serve_latest_view(self: ViewCache, min_tick: int, timeout_s: float) -> object:
-        return await acquire_view(self, min_tick, timeout_s) if min_tick else self.latest_view
+    async def serve_latest_view(self: ViewCache, min_tick: int, *arguments: object) -> object:
+        return await acquire_view(self, min_tick, *arguments) if min_tick else self.latest_view
 
     patch.setattr(ViewCache, "acquire_view", serve_latest_view)
 
