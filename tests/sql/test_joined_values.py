@@ -118,6 +118,7 @@ def test_join_on_lowercase_texts_is_not_limited_by_the_number_of_patterns():
     [
         "k > CASE WHEN {n} = 0 THEN 0 ELSE 100 / {n} END",
         "k > CASE WHEN {n} > 0 THEN 100 / {n} WHEN k > 9 THEN 9 ELSE 0 END",
+        "k > CASE WHEN k > 9 THEN 100 / {n} ELSE 0 END",
         "{n} = 0 OR k > 100 / {n}",
         "NOT ({n} > 0 AND k > 100 / {n})",
     ],
@@ -125,5 +126,19 @@ def test_join_on_lowercase_texts_is_not_limited_by_the_number_of_patterns():
 def test_guarded_division_by_a_scalar_subquery_is_not_evaluated(condition):
     database, count = Database(t=("k INT", [1, 2]), u=("k INT", [1])), "(SELECT COUNT(*) FROM u WHERE k > 1)"
     assert database.query(f"SELECT COUNT(*) FROM t WHERE {condition.format(n=count)}") == [(2,)]
-    with pytest.raises(DraftmarkError, match="division by zero"):
-        database.query(f"SELECT COUNT(*) FROM t WHERE k > 100 / {count}")
+    assert database.query(f"SELECT {condition.format(n=count)}, COUNT(*) FROM t GROUP BY 1") == [(True, 2)]
+
+
+@pytest.mark.parametrize("guard", ["{n} > 0", "k > 9"])
+def test_aggregate_divides_by_a_scalar_subquery_only_in_its_rows(guard):
+    database, count = Database(t=("k INT", [1, 2]), u=("k INT", [1])), "(SELECT COUNT(*) FROM u WHERE k > 1)"
+    value = f"CASE WHEN {guard.format(n=count)} THEN 100 / {count} ELSE 3 END"
+    assert database.query(f"SELECT SUM({value}), MAX({value}), COUNT({value}), AVG({value}) FROM t") == [(6, 3, 2, 3)]
+    assert database.query(f"SELECT {value}, COUNT(*) FROM t GROUP BY 1") == [(3, 2)]
+    for sql in (
+        "SELECT COUNT(*) FROM t WHERE k > {}",
+        "SELECT SUM({}) FROM t",
+        "SELECT {}, COUNT(*) FROM t GROUP BY 1",
+    ):
+        with pytest.raises(DraftmarkError, match="division by zero"):
+            database.query(sql.format(f"100 / {count}"))

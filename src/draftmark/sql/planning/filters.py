@@ -111,7 +111,15 @@ class Prerequisites:
     is_validation: bool = False
 
     def resolve_expression(self, expression: Expression) -> Expression:
-        return resolve_subqueries(expression, self.tables, folds_constants=True) if self.tables else expression
+        if not self.tables:
+            return expression
+        try:
+            return resolve_subqueries(expression, self.tables, folds_constants=True)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.INVALID_REQUEST:
+                raise
+            # No row need reach the operator that is undefined for a scalar subquery's value.
+            return resolve_subqueries(expression, self.tables, folds_constants=False)
 
 
 def list_calendar_columns(conditions: Iterable[Expression]) -> list[str]:

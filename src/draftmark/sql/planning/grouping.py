@@ -8,6 +8,7 @@ import math
 from contextlib import suppress
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -303,20 +304,23 @@ def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call
         raise build_unsupported_error("grouping by a column of a JOIN on several columns", "group by those too")
     if table is None:  # A placeholder, until the subquery has run.
         return (KeyCase(condition, None, Constant(None, expression.type)),)
-    if not columns:  # A scalar subquery that is an estimate.
-        (constant,) = list_values(
-            require_exact(evaluate_expression(expression, Frame([], 1)), "a group key"), expression.type
-        )
-        return (KeyCase(condition, None, Constant(constant, expression.type)),)
+
+    def list_results(raises_errors: bool) -> pa.Array:
+        if columns:
+            return require_exact(tabulate_expression(expression, table, raises_errors), "a group key")
+        frame = Frame([], 1, is_certain=np.array([raises_errors]))
+        return require_exact(evaluate_expression(expression, frame), "a group key")
+
     try:
-        interval = tabulate_expression(expression, table, raises_errors=True)
+        values = list_results(raises_errors=True)
     except DraftmarkError as error:
         if error.code is not ErrorCode.INVALID_REQUEST:
             raise
         # No row need read the undefined value. The test is true for each row, or raises the error.
-        interval, is_null = tabulate_expression(expression, table, raises_errors=False), build_is_null(expression)
+        values, is_null = list_results(raises_errors=False), build_is_null(expression)
         condition = build_and(condition, build_or(is_null, build_not(is_null)))
-    values = require_exact(interval, "a group key")
+    if not columns:  # A scalar subquery that was not folded.
+        return (KeyCase(condition, None, Constant(list_values(values, expression.type)[0], expression.type)),)
     codes, row_indices = encode_groups([values], len(values))
     is_chained = bool(find_calls(lookup.arguments[0], "lookup"))
     if len(row_indices) == len(values) and table.key_count == 1 and not is_chained:  # The join key has the same groups.

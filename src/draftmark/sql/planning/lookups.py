@@ -1,7 +1,6 @@
 """Expressions that read the result of a subquery. A joined column, and a scalar subquery too, is a "lookup" call."""
 
-from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -27,7 +26,6 @@ from draftmark.sql.evaluation.vectors import has_zero_width, list_values
 from draftmark.sql.expressions import (
     FALSE,
     MAX_EXPRESSION_SIZE,
-    TRUE,
     Call,
     Constant,
     Expression,
@@ -108,29 +106,13 @@ def _compares_quotient_with_subquery(call: Call) -> bool:
     )
 
 
-def _resolve_arguments(call: Call, resolve: Callable[[Expression], Expression]) -> tuple[Expression, ...]:
-    """An argument that a constant condition makes unreachable becomes NULL, since folding it could raise an error."""
-    if call.name not in ("case", "and", "or"):
-        return tuple(map(resolve, call.arguments))
-    arguments: list[Expression] = []
-    is_decided = False
-    for index, argument in enumerate(call.arguments):
-        condition = arguments[-1] if call.name == "case" and index % 2 else None
-        is_skipped = is_decided or (type(condition) is Constant and not condition.value)
-        arguments.append(Constant(None, argument.type) if is_skipped else resolve(argument))
-        is_decided |= (condition if call.name == "case" else arguments[-1]) == (FALSE if call.name == "and" else TRUE)
-    return tuple(arguments)
-
-
 def resolve_subqueries(expression: Expression, tables: Mapping[int, LookupTable], folds_constants: bool) -> Expression:
     """Insert the subqueries' results. With `folds_constants`, an exact scalar subquery becomes a constant."""
     if type(expression) is not Call:
         return expression
     if folds_constants and _compares_quotient_with_subquery(expression):
         expression = create_call(expression.name, tuple(map(approximate_number, expression.arguments)), expression.type)
-    arguments = _resolve_arguments(
-        expression, partial(resolve_subqueries, tables=tables, folds_constants=folds_constants)
-    )
+    arguments = tuple([resolve_subqueries(argument, tables, folds_constants) for argument in expression.arguments])
     if type(expression.parameter) is not SubqueryOutput:
         if arguments == expression.arguments:
             return expression
