@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from draftmark.catalog.schema import TableSchema
 from draftmark.catalog.ticks import format_watermark
 from draftmark.concurrency.tasks import gather_bounded
-from draftmark.controller.clock import CLOCK_KEY, ClockRecord
-from draftmark.controller.view import RECOVERY_VIEW_KEY, VIEW_KEY, ViewRecord, decode_view
+from draftmark.controller.clock import CLOCK_KEY, ClockRecord, TickGap
+from draftmark.controller.view import LOST_VIEW_KEY, RECOVERY_VIEW_KEY, VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator import records
 from draftmark.coordinator.base import (
     INCARNATION_KEY,
@@ -208,12 +208,15 @@ def plan_rebuild(copy: Mapping[str, VersionedValue], inventories: Mapping[str, N
     missing_ids, risk = _assess_missing_nodes(values, {key for key, each in inventories.items() if each.is_intact})
     ticks = [decode_record(values.get(records.TICK_KEY, b"0"), int), *(each.max_tick for each in inventories.values())]
     views = [values.pop(key) for key in (VIEW_KEY, RECOVERY_VIEW_KEY) if key in values]
-    if not risk:  # Otherwise a view that is newer than the copy may depend on records that are lost.
-        min_incarnation = parse_incarnation(copy[INCARNATION_KEY].value)
-        files = filter(None, (each.view_record for each in inventories.values()))
-        views += [
-            each.entries[VIEW_KEY].value for each in files if parse_incarnation(each.incarnation) >= min_incarnation
-        ]
+    min_incarnation = parse_incarnation(copy[INCARNATION_KEY].value)
+    files = filter(None, (each.view_record for each in inventories.values()))
+    node_views = [
+        each.entries[VIEW_KEY].value for each in files if parse_incarnation(each.incarnation) >= min_incarnation
+    ]
+    if not risk:
+        views += node_views
+    elif node_views:  # A view that is newer than the copy may depend on records that are lost.
+        values[LOST_VIEW_KEY] = max(node_views, key=lambda view: decode_view(view, ViewRecord).tick)
     if views:  # The controller continues from this one, but gateways see only the next.
         view_tick, values[RECOVERY_VIEW_KEY] = max((decode_view(view, ViewRecord).tick, view) for view in views)
         ticks.append(view_tick)
@@ -230,6 +233,8 @@ def plan_rebuild(copy: Mapping[str, VersionedValue], inventories: Mapping[str, N
             values[records.get_epoch_key(epoch.shard_id)] = encode_record(skipped)
     if risk:
         _mark_tables_outdated(values)
+        clock = decode_record(values.get(CLOCK_KEY, b"{}"), ClockRecord)
+        values[CLOCK_KEY] = encode_record(clock.add_lost_ticks(TickGap(ticks[0], max(ticks))))
     return RebuildPlan(values, missing_ids, risk)
 
 

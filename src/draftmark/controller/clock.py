@@ -82,6 +82,8 @@ class ClockRecord(msgspec.Struct, frozen=True):
     delays: tuple[TickDelay, ...] = ()  # In tick order.
     # The last known tick, if a rebuild has raised TICK_KEY since. An operator's bound confirms no elapsed time.
     unraised_tick: int = 0
+    # The ticks whose gaps and expiries a rebuild with data loss has lost. Cluster version 3 ignores it.
+    lost_ticks: tuple[TickGap, ...] = ()
 
     def has_half_speed(self, tick: int) -> bool:
         """Return whether `tick` is the newest one, and was ahead of the clocks."""
@@ -119,6 +121,10 @@ class ClockRecord(msgspec.Struct, frozen=True):
             gaps[index : index + 2] = [TickGap(gaps[index].start_tick, gaps[index + 1].end_tick)]
         return msgspec.structs.replace(self, gaps=tuple(gaps))
 
+    def add_lost_ticks(self, gap: TickGap) -> "ClockRecord":
+        """They may have had an outage, so their rows age only from `gap.end_tick`."""
+        return msgspec.structs.replace(self.add_gap(gap), lost_ticks=(*self.lost_ticks, gap)[-_MAX_GAP_COUNT:])
+
     def add_lag_tick(self, tick: int) -> "ClockRecord":
         """Thin out the older ones, so that their count grows with the logarithm of their age."""
         if self.lag_ticks and tick < self.lag_ticks[-1] + _MIN_LAG_TICK_INTERVAL_US:
@@ -137,6 +143,10 @@ class ClockRecord(msgspec.Struct, frozen=True):
         """Return an upper bound of the time between two ticks, which counts half-speed ticks twice."""
         jumps = itertools.takewhile(lambda jump: jump.end_tick > start_tick, reversed(self.jumps))
         return end_tick - start_tick + sum(jump.measure_half_speed_us(start_tick, end_tick) for jump in jumps)
+
+    def list_split_ticks(self, tick: int, max_age_us: int, step_us: int) -> list[int]:
+        """Return the ascending ticks that divide the rows into ages of `step_us`, up to `max_age_us`."""
+        return sorted({self.compute_split_tick(tick, age_us) for age_us in range(max_age_us, 0, -step_us)})
 
     def compute_split_tick(self, tick: int, age_us: int) -> int:
         """Like `compute_expiry_tick`, but every row that is stamped up to the result has also arrived by then."""

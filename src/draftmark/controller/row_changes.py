@@ -109,9 +109,8 @@ async def plan_row_change(
         expedite_tick()  # The shards count their rows once they have closed `tombstone_tick`.
     split_ticks, max_span_us = [], math.inf
     if schema.retention_us and has_shorter_retention(schema, table):
-        max_span_us = step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
-        ages_us = range(schema.retention_us, 0, -step_us)
-        split_ticks = sorted({clock.compute_split_tick(tick, age_us) for age_us in ages_us})
+        max_span_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
+        split_ticks = clock.list_split_ticks(tick, schema.retention_us, max_span_us)
     splits = [(model.rows, model.rows.split_ticks(split_ticks)) for model in table.models]
     schemas = {schema.table_id: replace(table, deletions=deletions).get_model_schema(schema)}
     ranges = [(schema.table_id, part) for _, parts in splits for part in parts]

@@ -22,6 +22,8 @@ from draftmark.storage.model_files import Buffer, FileReference
 VIEW_KEY = records.VIEW_KEY
 # The ViewRecord that the controller continues from while a rebuilt coordinator has no published view.
 RECOVERY_VIEW_KEY = "recovery_view"
+# The newest ViewRecord that a rebuild with data loss has found. Only its retained ticks are used.
+LOST_VIEW_KEY = "lost_view"
 MODEL_FORMAT_VERSION = 6  # Of model files and plan files.
 GRACE_PERIOD_S = 60.0  # Rows stay on disk for at least this long after the last view that covers them.
 
@@ -172,9 +174,10 @@ class AppliedDeletions(msgspec.Struct, frozen=True):
 class Expiry(msgspec.Struct, frozen=True, array_like=True):
     effective_tick: int  # The first watermark that omits the expired rows.
     previous_retained_tick: int
+    is_known: bool = True  # False: it stands for all the expiries of a lost manifest. Cluster version 3 ignores it.
 
     def is_in_grace_period(self, tick: int) -> bool:
-        return tick - self.effective_tick < GRACE_PERIOD_S * 1e6
+        return self.is_known and tick - self.effective_tick < GRACE_PERIOD_S * 1e6
 
 
 class ControlRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -194,7 +197,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
     coarsening: Coarsening | None = None
     is_behind: bool = False  # A delta is still being built, so gateways refuse inserts.
-    has_overdue_rows: bool = False  # Expired rows of a returned shard, which leave once its rows are aligned.
+    has_overdue_rows: bool = False  # A returned shard has expired rows, or a rebuild has lost the age of rows.
     training_error: str | None = None  # Of a job that keeps failing.
     # The options under which `models` were built. If `group_columns` is None, they are those of the catalog.
     group_columns: tuple[str, ...] | None = None
