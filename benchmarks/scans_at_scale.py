@@ -88,7 +88,7 @@ class SimulatedTable:
 
         def record_answer(aggregation):
             query, estimates = ModelQuery(aggregation, self, self.scope), self._scan_sample(aggregation)
-            answers.append(ServedAnswer(query, estimates, _AllGroups(), 0.95, 1.0))
+            answers.append(ServedAnswer(query, estimates, _AllGroups(), 0.95, 1.0, lambda widening: estimates))
             return estimates
 
         await execute_query(self.scope.schema, sql, AggregateSource(record_answer))
