@@ -1,13 +1,15 @@
 """Generated columns, as clients of two gateways see them."""
 
+import httpx
 import numpy as np
+import psutil
 import psycopg
 import pyarrow as pa
 import pytest
 
 import draftmark
 from draftmark.errors import DraftmarkError
-from tests.gateway.session import assert_error
+from tests.gateway.session import Session, assert_error
 
 ROW_COUNT = 60_000
 ROW_IDS = np.arange(ROW_COUNT)
@@ -128,3 +130,14 @@ def test_catalogs_show_the_expression(session, cluster):
         assert connection.execute(f"{sql} WHERE attrelid = '{table}'::regclass").fetchall() == [
             ("product", "s", True, "(x * y)")
         ]
+
+
+def test_check_of_a_batch_stops_when_its_client_leaves(cluster, session):
+    expression = " + ".join(f"length(replace(body, (n + {index})::text, ''))" for index in range(40))
+    table = session.create_table(f"body TEXT, n INTEGER, g INTEGER GENERATED ALWAYS AS ({expression}) STORED")
+    texts = pa.DictionaryArray.from_arrays(np.zeros(8000, np.int32), ["1" * 60_000])  # About a minute of work.
+    gateway = psutil.Process(cluster.gateways[0].pid)
+    with Session(cluster.gateways[0].http_url, cluster.token) as client, pytest.raises(httpx.ReadTimeout):
+        client.timeout = httpx.Timeout(180, read=2)
+        client.insert_columns(table, body=texts, n=np.arange(8000))
+    assert any(gateway.cpu_percent(interval=0.5) < 30 for _ in range(30))

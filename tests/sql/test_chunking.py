@@ -1,6 +1,7 @@
 """A row's result or error does not depend on the other rows of its chunk. Tombstones rely on that."""
 
 import random
+from contextlib import suppress
 from itertools import pairwise
 
 import numpy as np
@@ -11,12 +12,12 @@ from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.errors import DraftmarkError
 from draftmark.scan.predicates import match_rows
 from draftmark.sql.evaluation.row_expressions import evaluate_rows
+from draftmark.sql.generated_columns import bind_generated_columns
 from draftmark.sql.parsing.parser import parse_statement
 from tests.sql.harness import NOW_US, plan_query
 
-SCHEMA = parse_statement(
-    "CREATE TABLE t (a TEXT, b TEXT, i BIGINT, j INTEGER, x DOUBLE PRECISION, n NUMERIC(18, 2), ts TIMESTAMPTZ)"
-).schema
+COLUMNS = "a TEXT, b TEXT, i BIGINT, j INTEGER, x DOUBLE PRECISION, n NUMERIC(18, 2), ts TIMESTAMPTZ"
+SCHEMA = parse_statement(f"CREATE TABLE t ({COLUMNS})").schema
 TEXTS = (["", "a", "B", "1", "ß"], ["x" * 2500, "Y" * 4095, "z" * 5000])
 VALUES = {  # The common and the rare ones.
     "a": TEXTS,
@@ -121,3 +122,26 @@ def test_memory_of_a_condition_does_not_depend_on_the_chunk(null_share):
     predicate = plan_aggregation("SELECT COUNT(*) FROM t WHERE a <> CAST(i AS TEXT)").predicate
     with QueryBudget("user"):
         assert (match_rows(predicate, pa.table({"a": texts, "i": np.arange(row_count)})) == ~is_null).all()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_stored_row_has_a_generated_value_or_null(seed):
+    """A row that was inserted during ADD COLUMN has passed no check, but must be readable."""
+    generator, planned_count = random.Random(seed), 0
+    types = {"text": ["TEXT"], "integer": ["SMALLINT", "BIGINT"], "number": ["NUMERIC(9, 2)", "REAL", "BIGINT"]}
+    while planned_count < 150:
+        kind = generator.choice(list(types))
+        column = f"g {generator.choice(types[kind])} GENERATED ALWAYS AS ({generate_sql(generator, kind, 3)}) STORED"
+        try:
+            (generated,) = bind_generated_columns(
+                parse_statement(f"CREATE TABLE t ({COLUMNS}, {column})").schema
+            ).values()
+        except DraftmarkError:
+            continue
+        planned_count += 1
+        rows = pa.Table.from_pylist([generate_row(generator) for _ in range(24)], SCHEMA.to_arrow())
+        for index, value in enumerate(generated.compute_values(rows, raises_errors=False).to_pylist()):
+            with suppress(DraftmarkError):
+                assert generated.compute_values(rows[index : index + 1], raises_errors=True).to_pylist() == [value], (
+                    column
+                )

@@ -19,7 +19,7 @@ from draftmark.catalog.access import Privilege, Role
 from draftmark.catalog.schema import TableSchema
 from draftmark.catalog.ticks import convert_to_microseconds, format_watermark
 from draftmark.concurrency.fair_share import ResultT
-from draftmark.concurrency.query_budget import QueryBudget, set_deadline
+from draftmark.concurrency.query_budget import QueryBudget, get_deadline, set_deadline
 from draftmark.controller.health import list_under_replicated_shards
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -439,7 +439,8 @@ class GatewayService:
             self._view_cache.latest_view.check_backlog(schema)
             rows = schema.convert_public_rows(rows)
             if current.generated_columns and not is_retry_only:
-                await asyncio.to_thread(check_inserted_rows, current, rows)
+                with QueryBudget(user.name, get_deadline()):  # Stops the thread if the client leaves.
+                    await asyncio.to_thread(check_inserted_rows, current, rows)
             await self._context.copies.wait_for_copies(self._catalog.tables_revision)
             first_tick, last_tick = await self._writer.write_batch(
                 schema,
