@@ -10,7 +10,9 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.node import replacements
+from draftmark.node import losing_rows, replacements
+from draftmark.node.replica_host import ReplicaHost
+from draftmark.storage.commands import AppendReplacedRows, decode_entry
 from tests.backup.harness import Operator
 from tests.keys.feed import list_misses, list_rows, run_feed
 from tests.views.harness import wait_until
@@ -82,8 +84,8 @@ def test_history_under_faults(tmp_path, monkeypatch, seed):
 def test_hot_keys_and_backups_under_faults(tmp_path, monkeypatch, seed, key, options):
     """No tick waits for its lookups, which use the table's key index wherever it applies."""
     monkeypatch.setattr(deltas, "_LOOKUP_TIMEOUT_S", 0.0)
-    monkeypatch.setattr(replacements, "_MIN_COSTLY_ROW_COUNT", 1)
-    monkeypatch.setattr(replacements, "_INDEX_COST_RATIO", 0)
+    monkeypatch.setattr(losing_rows, "_MIN_COSTLY_ROW_COUNT", 1)
+    monkeypatch.setattr(losing_rows, "_INDEX_COST_RATIO", 0)
 
     async def scenario(feed):
         cluster, operator, feed.hot_key_share = feed.cluster, Operator(feed.cluster, feed.run_sql), 0.5
@@ -122,20 +124,22 @@ def test_hot_keys_and_backups_under_faults(tmp_path, monkeypatch, seed, key, opt
 
 def test_failover_between_the_entries_of_one_tick(tmp_path, monkeypatch):
     monkeypatch.setattr(replacements, "_MAX_ENTRY_BYTES", 4096)
-    interruptions = []
+    interruptions, propose = [], ReplicaHost.propose
 
-    async def append_first_entry(resolver, shard_id, resolution):
-        first_entry, *others = await resolution.build_entries()
-        for _ in range(2):
-            await resolver._host.propose(shard_id, first_entry)
-        if others and len(interruptions) < 3:
+    async def repeat_and_interrupt(host, shard_id, entry, **options):
+        results = await propose(host, shard_id, entry, **options)
+        if not isinstance(command := decode_entry(entry)[0], AppendReplacedRows):
+            return results
+        await propose(host, shard_id, entry)
+        if not command.is_last and len(interruptions) < 3:
             interruptions.append(shard_id)
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the primary has failed")
+        return results
 
     async def scenario(feed):
         await feed.create_table()
         await feed.insert_batch(1000, 0)
-        monkeypatch.setattr(replacements.ReplacementResolver, "_append_copies", append_first_entry)
+        monkeypatch.setattr(ReplicaHost, "propose", repeat_and_interrupt)
         await feed.insert_batch(0, 1000)
         await feed.check_totals()
         await feed.check_rows()

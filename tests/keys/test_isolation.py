@@ -20,16 +20,16 @@ from tests.views.harness import wait_until
 def block_lookups(monkeypatch):
     """Yield an event that is set once a lookup of the table `events` is blocked."""
     is_started, may_continue = asyncio.Event(), asyncio.Event()
-    build_entries = replacements._Resolution.build_entries
+    append_copies = replacements._Resolution.append_copies
 
-    async def wait_and_build_entries(resolution):
-        if resolution._schema.name == "events":
+    async def wait_and_append_copies(resolution):
+        if resolution._search.schema.name == "events":
             is_started.set()
             await may_continue.wait()
-        return await build_entries(resolution)
+        await append_copies(resolution)
 
     with monkeypatch.context() as patch:
-        patch.setattr(replacements._Resolution, "build_entries", wait_and_build_entries)
+        patch.setattr(replacements._Resolution, "append_copies", wait_and_append_copies)
         yield is_started
         may_continue.set()
 

@@ -1,7 +1,6 @@
 """Replacements in segments, and what a deletion leaves on disk."""
 
 import asyncio
-from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -18,14 +17,27 @@ from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage import column_filters
 from draftmark.storage.checkpoints import remove_damaged_files
 from draftmark.storage.commands import AddTombstone, AppendRows, CloseTick, DropRows, Piece, PurgeRows, encode_entry
+from draftmark.storage.disk_space import DiskSpace, Reserve
 from draftmark.storage.row_blocks import encode_blocks
 from draftmark.storage.shard_store import ShardStore
 
 
 class Shard:
+    """It is its own ReplicaHost."""
+
     def __init__(self, directory, key_type):
+        self.disk = DiskSpace(directory)
         self.directory, self.store = directory, ShardStore(directory, 0, 0)
         self.schema = replace(parse_statement(f"CREATE TABLE t (k {key_type} PRIMARY KEY, n INT)").schema, table_id="t")
+
+    def get_store(self, shard_id):
+        return self.store
+
+    def get_primary(self, shard_id):
+        return self
+
+    def require_row_space(self, shard_id):
+        self.disk.require_space(0, Reserve.SMALL_FILES)
 
     async def propose(self, shard_id, entry):
         return self.store.apply(self.store.applied_index + 1, entry)
@@ -42,8 +54,8 @@ class Shard:
 
     async def close_tick(self):
         await self.apply_commands(CloseTick(tick := self.store.closed_tick + 10))
-        host = SimpleNamespace(get_store=lambda _: self.store, propose=self.propose)
-        await ReplacementResolver(host).resolve_ticks(0, tick)
+        await ReplacementResolver(self).resolve_ticks(0, tick)
+        assert not self.store.list_unresolved_tables(tick)
         return tick
 
     async def restart_store(self):

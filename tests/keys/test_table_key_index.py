@@ -6,7 +6,7 @@ import errno
 import numpy as np
 import pytest
 
-from draftmark.node import replacements
+from draftmark.node import losing_rows
 from draftmark.storage import shard_store, table_key_index
 from draftmark.storage.data_files import DataFile
 from draftmark.storage.table_key_index import TableKeyIndex
@@ -18,8 +18,8 @@ from tests.keys.test_storage import Shard
 def use_small_limits(monkeypatch):
     monkeypatch.setattr(table_key_index, "_MAX_NODE_ENTRY_COUNT", 4096)
     monkeypatch.setattr(shard_store, "RECENT_ROWS_US", 0)
-    monkeypatch.setattr(replacements, "_MIN_COSTLY_ROW_COUNT", 1)
-    monkeypatch.setattr(replacements, "_INDEX_COST_RATIO", 0)
+    monkeypatch.setattr(losing_rows, "_MIN_COSTLY_ROW_COUNT", 1)
+    monkeypatch.setattr(losing_rows, "_INDEX_COST_RATIO", 0)
 
 
 def test_search_finds_every_tick_of_a_hash(tmp_path):

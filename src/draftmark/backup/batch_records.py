@@ -33,7 +33,7 @@ async def import_batch_records(
     truncated_ticks: dict[int, int] = {}  # By owner tag.
     for source, target in tables:
         truncated_ticks |= dict.fromkeys(map(compute_owner_tag, source.record_owner_ids), source.truncated_tick)
-        maps = RoutingMaps(context.coordinator, target.table_id)
+        maps = RoutingMaps(context.coordinator, target.table_id, is_fixed=target.primary_key is not None)
         await maps.select_version(shard_sets)
         tags = (map(compute_owner_tag, schema.record_owner_ids) for schema in (source, target))
         new_tags[maps.home_shard_ids, source.key_mask ^ target.key_mask, target.tick_offset].update(

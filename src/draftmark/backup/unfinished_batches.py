@@ -95,7 +95,8 @@ def _is_completable(schema: TableSchema, record: OpenRecord, pieces: list[tuple[
 
 async def reopen_batches(context: ProcessContext, table: TableBackup, target: TableSchema) -> None:
     """Create open records in `target` for the unfinished batches of `table`, and copy their keys."""
-    shard_ids, maps = tuple(sorted(context.topology.shards)), RoutingMaps(context.coordinator, target.table_id)
+    shard_ids = tuple(sorted(context.topology.shards))
+    maps = RoutingMaps(context.coordinator, target.table_id, is_fixed=target.primary_key is not None)
     map_version = await maps.select_version((shard_ids, ()))
     key_copies: dict[bytes, FinishedRecord] = {}
 

@@ -75,6 +75,7 @@ class PrimaryKey(msgspec.Struct, frozen=True, omit_defaults=True):
     replaced_tick: int = 0  # A read omits the rows that were replaced through it, or if 0, through `tombstone_tick`.
     applied_deletion_count: int = 0  # In a write, this and the next are those of a published view.
     retained_tick: int = 0
+    is_resent: bool = False  # In a write, whether a recovery had lost its rows. Release 0.5.0 ignores it.
 
     def list_columns(self) -> list[str]:
         return [*self.columns, *filter(None, [self.version_column])]
@@ -161,7 +162,7 @@ class TableSchema(msgspec.Struct, frozen=True):
 
     @property
     def generated_columns(self) -> tuple[str, ...]:
-        return tuple([column.name for column in self.columns if column.expression])
+        return tuple([column.name for column in self.columns if column.expression and not column.is_dropped])
 
     def replace_group_columns(self, names: tuple[str, ...]) -> "TableSchema":
         if names == self.group_columns:

@@ -4,9 +4,9 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Collection, Sequence
+from collections.abc import Awaitable, Collection, Iterable, Sequence
 
-from draftmark.catalog.replaced_rows import list_stored_schemas
+from draftmark.catalog.replaced_rows import get_keyed_table_id, list_stored_schemas
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import cancel_tasks, gather_or_cancel
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
@@ -46,13 +46,26 @@ def _create_request(
     )
 
 
-def _find_uncounted_starts(manifest: ViewManifest, start: Cut, end: Cut, row_counts: RowCounts) -> dict[str, Cut]:
-    """Return `TableView.uncounted_start` of the replaced tables whose rows through `end` some shard has not counted."""
+def _find_uncounted_starts(
+    manifest: ViewManifest, start: Cut, end: Cut, row_counts: RowCounts, schemas: Iterable[TableSchema] = ()
+) -> dict[str, Cut]:
+    """Return `TableView.uncounted_start` of the replaced tables whose rows through `end` some shard has not counted.
+
+    A table stays uncounted until its TRUNCATE takes effect, since the shards may skip its copies; see `folding`.
+    """
+    truncation_numbers = {schema.table_id: schema.truncation_number for schema in schemas}
     unresolved_ids = {key for counts in row_counts.values() for key, count in counts.items() if count is None}
     starts = dict.fromkeys(unresolved_ids, start)
     for table_id, table in manifest.tables.items():
-        if (cut := table.uncounted_start) is not None and (
-            table_id in unresolved_ids or any(cut.get_tick(key) < tick for key, tick in end.lagging_ticks.items())
+        if (cut := table.uncounted_start) is None:
+            continue
+        deletions = manifest.tables.get(keyed_id := get_keyed_table_id(table_id), TableView()).deletions
+        if deletions.tombstone_tick > cut.tick:  # The earlier copies are obsolete, and may be purged.
+            starts[table_id] = Cut(deletions.tombstone_tick)
+        elif (
+            table_id in unresolved_ids
+            or deletions.count < truncation_numbers.get(keyed_id, 0)
+            or any(cut.get_tick(key) < tick for key, tick in end.lagging_ticks.items())
         ):
             starts[table_id] = cut
     return starts
@@ -79,13 +92,13 @@ class DeltaCollector:
         lag_deadline_s, timer = time.monotonic() + LAG_TIMEOUT_S, StageTimer(logger, "tick")
         row_counts = await self.close_tick(start, tick, shard_ids, manifest.tables.items())
         timer.end_stage("close")
-        if any(row_counts.values()):
+        if any(row_counts.values()) or any(table.uncounted_start for table in manifest.tables.values()):
             await self._context.topology.refresh()  # The rows may have columns, or tables, that the cache lacks.
         while True:
             end = Cut(tick, {key: self._get_lagging_tick(start, key) for key in shard_ids if key not in row_counts})
             min_timeout_s = max(_RETURN_TIMEOUT_S, len(shard_ids) / _SHARDS_PER_TIMEOUT_S)
             deadline_s = max(lag_deadline_s, time.monotonic() + min_timeout_s)
-            uncounted = _find_uncounted_starts(manifest, start, end, row_counts)
+            uncounted = _find_uncounted_starts(manifest, start, end, row_counts, self._context.topology.tables.values())
             scheduled = await gather_or_cancel(
                 scheduler.run_jobs(self._list_deltas(manifest, index, start, end, row_counts, uncounted), deadline_s)
                 for index, scheduler in enumerate(self._schedulers)

@@ -2,6 +2,9 @@
 
 The models omit the rows that were replaced through `AppliedDeletions.tombstone_tick`. A *fold* is a row change that
 raises this tick. Every deletion is one, so that no copy of a deleted row has to be subtracted afterwards.
+
+A fold needs all copies through its tick, which may not fit on the disks. So the TRUNCATE of a table that has long been
+without them is purged before it takes effect. The shards then skip those copies, and refuse every earlier read.
 """
 
 import math
@@ -11,15 +14,22 @@ from msgspec.structs import replace
 
 from draftmark.catalog.replaced_rows import get_keyed_table_id, is_replaced_table
 from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
+from draftmark.controller.retention import PURGE_HOLDS_PREFIX, PurgeHold
 from draftmark.controller.row_changes import RowChange
 from draftmark.controller.view import AppliedDeletions, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import decode_record
+from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
+from draftmark.storage.commands import PurgeRows, encode_entry
 
 MAX_REPLACED_SHARE = 0.25  # Of the modeled rows. Folds then fit at most four rows again for each replaced one.
 MIN_FOLD_INTERVAL_US = 60_000_000
+MAX_UNCOUNTED_US = 5_000_000  # A TRUNCATE waits this long for the copies.
+_PURGE_TIMEOUT_S = 10.0
 
 
 def get_obsolete_tick(table: TableView) -> int:
@@ -95,14 +105,30 @@ class FoldPlanner:
         if schema.deletion_count <= applied.count:
             return replace(applied, tombstone_tick=tick)
         delivered = self._delivered.get(schema.table_id)
-        if delivered is None or delivered.count <= applied.count:
+        is_stuck = schema.truncation_number > applied.count and await self._is_stuck(schema, tick)
+        if delivered is None or delivered.count <= (schema.truncation_number - 1 if is_stuck else applied.count):
             coordinator, shard_ids = self._context.coordinator, list(self._context.topology.shards)
             tombstone_tick = await deliver_tombstones(coordinator, self._shard_client, schema, applied.count, shard_ids)
             delivered = self._delivered[schema.table_id] = AppliedDeletions(schema.deletion_count, tombstone_tick)
+        if is_stuck:
+            entry = memoryview(encode_entry([PurgeRows(schema.table_id, schema.truncation_number)]))
+            await gather_or_cancel(
+                self._shard_client.call_primary(key, WRITE, WriteRequest(key, entry), _PURGE_TIMEOUT_S)
+                for key in self._context.topology.shards
+            )
         if tick < delivered.tombstone_tick:
             self._expedite_tick()
             return None
         return AppliedDeletions(delivered.count, tick)
+
+    async def _is_stuck(self, schema: TableSchema, tick: int) -> bool:
+        """Return whether the replaced table has long been uncounted, and no backup from before that is running."""
+        start = self._replaced_views.get(schema.table_id, TableView()).uncounted_start
+        if start is None or tick - start.tick < MAX_UNCOUNTED_US:
+            return False
+        entries = await self._context.coordinator.read_prefix(PURGE_HOLDS_PREFIX)
+        holds = (decode_record(entry.value, PurgeHold) for entry in entries.values())
+        return not any(hold.tick <= start.tick and hold.expiry_tick > tick for hold in holds)
 
 
 def list_divided_ranges(schema: TableSchema, table: TableView) -> list[RowRange]:

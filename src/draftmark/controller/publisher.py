@@ -299,7 +299,7 @@ class Publisher:
         lagging_shards = {key: value or None for key, value in cut.lagging_ticks.items()}
         manifest = ViewManifest(tables, shard_ids, lagging_shards, previous.shard_generations)
         if manifest.shard_generations != generations:
-            manifest = await self._apply_recoveries(schemas, manifest, generations)
+            manifest = await self._apply_recoveries(schemas, manifest, generations, tick)
         self._tick, self._manifest = tick, manifest
         if manifest.shard_generations == generations or generations in self._recounted_generations.values():
             self._updater.schedule_jobs(schemas, manifest, cut)
@@ -335,7 +335,7 @@ class Publisher:
         return tables[table_id]
 
     async def _apply_recoveries(
-        self, schemas: dict[str, TableSchema], manifest: ViewManifest, generations: dict[int, int]
+        self, schemas: dict[str, TableSchema], manifest: ViewManifest, generations: dict[int, int], tick: int
     ) -> ViewManifest:
         """Invalidate the models of the shards that an operator has recovered, which may have lost or gained rows.
 
@@ -348,14 +348,14 @@ class Publisher:
             return any(model.rows.end.get_tick(shard.shard_id) > shard.created_tick for shard in recovered)
 
         tables = {
-            key: self._updater.invalidate_models(schemas[key], table, is_invalid)
-            for key, table in manifest.tables.items()
+            key: self._updater.invalidate_models(schema, manifest.tables.get(key, TableView()), is_invalid)
+            for key, schema in schemas.items()
             if self._recounted_generations.get(key) != generations
         }
         if not manifest.lagging_shards:
             with _log_retryable_errors():
                 shard_ids = [shard.shard_id for shard in recovered]
-                recounted, failed = await self._recount_tables(schemas, tables, shard_ids, manifest.shard_ids)
+                recounted, failed = await self._recount_tables(schemas, tables, shard_ids, manifest.shard_ids, tick)
                 self._recounted_generations |= dict.fromkeys(recounted, generations)
                 tables = recounted | failed
                 if not failed:
@@ -370,12 +370,13 @@ class Publisher:
         tables: dict[str, TableView],
         recovered_ids: list[int],
         shard_ids: tuple[int, ...],
+        tick: int,
     ) -> tuple[dict[str, TableView], dict[str, TableView]]:
         """Return the recounted tables, and with their error those that fail even alone."""
         try:
             for key in tables:
                 await deliver_tombstones(self._context.coordinator, self._shard_client, schemas[key], 0, recovered_ids)
-            return await recount_rows(self._context, schemas, tables, shard_ids), {}
+            return await recount_rows(self._context, schemas, tables, shard_ids, tick), {}
         except DraftmarkError as error:
             if error.retryable:
                 raise
@@ -385,7 +386,7 @@ class Publisher:
         recounted: dict[str, TableView] = {}
         failed: dict[str, TableView] = {}
         for key, table in tables.items():
-            results = await self._recount_tables(schemas, {key: table}, recovered_ids, shard_ids)
+            results = await self._recount_tables(schemas, {key: table}, recovered_ids, shard_ids, tick)
             recounted |= results[0]
             failed |= results[1]
         return recounted, failed

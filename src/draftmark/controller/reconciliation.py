@@ -16,6 +16,7 @@ from draftmark.coordinator.records import CATALOG_VERSION_KEY, encode_record, ge
 from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import READ_TABLE_STATE, TableStateRequest
+from draftmark.ingest.routing_history import plan_home_recovery
 from draftmark.replication.client import ShardClient
 from draftmark.sql.aggregation import And
 from draftmark.storage.commands import AddTombstone, encode_entry
@@ -42,9 +43,10 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
     """A lost deletion or drop takes effect again. A lost column stays lost, but keeps its index."""
     key = get_table_key(schema.name)
     expected = {key: context.topology.get_revision(key)}
+    shard_ids = list(context.topology.shards)
     states = await gather_or_cancel(
         shard_client.call_primary(shard_id, READ_TABLE_STATE, TableStateRequest(shard_id, schema), _CALL_TIMEOUT_S)
-        for shard_id in context.topology.shards
+        for shard_id in shard_ids
     )
     tombstones = {each.number: each for state in states for each in state.later_tombstones}
     newest = tombstones[max(tombstones)].schema if tombstones else schema
@@ -54,7 +56,7 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
     )
     reconciled = replace(
         schema,
-        columns=(*schema.columns, *(replace(column, is_dropped=True) for column in lost_columns)),
+        columns=(*schema.columns, *(replace(column, is_dropped=True, expression=None) for column in lost_columns)),
         deletion_count=max([newest.deletion_count, *(state.purged_count for state in states)]),
         truncated_tick=truncated_tick,
         truncation_number=truncation_number,
@@ -65,5 +67,8 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
         # If no shard has the tombstone, all have purged its rows.
         tombstone = tombstones.get(number) or AddTombstone(replace(reconciled, deletion_count=number), 0, 0, And())
         await term.commit_transaction(expected, {get_deletion_key(schema.table_id, number): encode_entry([tombstone])})
-    writes = plan_table_drop(schema) if any(state.is_dropped for state in states) else {key: encode_record(reconciled)}
+    keyed_ids = [shard_id for shard_id, state in zip(shard_ids, states, strict=True) if state.has_keys]
+    updates = await plan_home_recovery(term.coordinator, schema.table_id, keyed_ids) if schema.primary_key else {}
+    updates[key] = encode_record(reconciled)
+    writes = plan_table_drop(schema) if any(state.is_dropped for state in states) else updates
     await term.commit_transaction(expected, {**writes, CATALOG_VERSION_KEY: uuid.uuid4().bytes})

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
+from draftmark.catalog.replaced_rows import is_replaced_table
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.election import Term
@@ -142,13 +143,34 @@ async def count_rows(
     return list(map(sum, await query_shards(context, COUNT_ROWS, schemas, ranges, shard_ids)))
 
 
+def _add_gap_models(table: TableView, tick: int) -> TableView:
+    """List the ranges through `tick` that have no model, because they had no rows, as models without a file."""
+    models, start = [], Cut(table.retained_tick)
+    for model in (*table.models, None):
+        if start.tick < (end := model.rows.start if model else Cut(tick)).tick:
+            models.append(ModelRecord(RowRange(start, end, 0), ModelKind.WINDOW, None))
+        if model:
+            models.append(model)
+            start = model.rows.end
+    return msgspec.structs.replace(table, models=tuple(models))
+
+
 async def recount_rows(
     context: ProcessContext,
     schemas: Mapping[str, TableSchema],
     tables: dict[str, TableView],
     shard_ids: Collection[int],
+    recovered_tick: int = 0,
 ) -> dict[str, TableView]:
-    """Give each model without a file the row count that the shards now have, and drop those without rows."""
+    """Give each model without a file the row count that the shards now have, and drop those without rows.
+
+    Through `recovered_tick`, rows may have returned where no model is. Copies of replaced rows are obsolete by then.
+    """
+    if recovered_tick:
+        tables = {
+            key: table if is_replaced_table(key) else _add_gap_models(table, recovered_tick)
+            for key, table in tables.items()
+        }
     # A recovered shard may again have the rows that expired while it lagged.
     ranges = [
         (key, model.rows.trim_start(table.retained_tick))

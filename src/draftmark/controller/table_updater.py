@@ -201,7 +201,8 @@ class TableUpdater:
         self.cancel_jobs(schema.table_id)
         if schema.primary_key:  # A recovered shard may have copies of rows that it has lost, or that were deleted.
             table = table.invalidate_models(lambda _: True)
-            table = replace(table, deletions=replace(table.deletions, tombstone_tick=self._cut.tick))
+            if not self._cut.lagging_ticks:  # Like any fold. Until then, this repeats and no model is built.
+                table = replace(table, deletions=replace(table.deletions, tombstone_tick=self._cut.tick))
         return replace(table.invalidate_models(is_invalid), successor=None)
 
     def update_table(

@@ -15,15 +15,19 @@ import msgspec
 import numpy as np
 
 from draftmark.catalog.schema import TableSchema
+from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.table_records import get_deletion_key
 from draftmark.ingest.chunk_sizes import list_chunks
+from draftmark.ingest.messages import READ_TABLE_STATE, TableStateRequest
 from draftmark.ingest.splitting import Chunk
+from draftmark.replication.client import ShardClient
 from draftmark.replication.override import LostTicks
 from draftmark.storage.commands import BATCH_ID_BYTES, AddTombstone, Routing, StoredKey, decode_entry
 from draftmark.storage.shard_state import BATCH_RETENTION_US, HOUR_US, LOST_KEYS_ID
 
 _NONCE_BYTES = 6
+_STATE_TIMEOUT_S = 10.0
 _MAX_KEY_AGE_US = BATCH_RETENTION_US - HOUR_US  # No shard has forgotten a younger key.
 
 
@@ -87,6 +91,20 @@ async def has_later_deletion(coordinator: Coordinator, schema: TableSchema, firs
     entry = await coordinator.read_entry(get_deletion_key(schema.table_id, schema.deletion_count))
     tombstones = decode_entry(entry.value) if entry else []
     return not any(isinstance(each, AddTombstone) and each.through_tick < first_tick for each in tombstones)
+
+
+async def has_later_write(
+    shard_client: ShardClient, schema: TableSchema, first_tick: int, lost_ticks: Iterable[LostTicks]
+) -> bool:
+    """Return whether a shard has got new rows since it lost those from `first_tick` on. A retry would replace them."""
+
+    async def is_written(lost: LostTicks) -> bool:
+        request = TableStateRequest(lost.shard_id, schema)
+        state = await shard_client.call_primary(lost.shard_id, READ_TABLE_STATE, request, _STATE_TIMEOUT_S)
+        return state.written_tick > lost.through_tick
+
+    losses = [each for each in lost_ticks if not each.table_id and each.through_tick >= first_tick]
+    return any(await gather_or_cancel(map(is_written, losses)))
 
 
 def omit_shards(chunks: list[Chunk], shard_ids: list[int]) -> list[Chunk]:

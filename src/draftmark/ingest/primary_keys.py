@@ -30,6 +30,18 @@ def find_repeated_keys(hashes: np.ndarray) -> np.ndarray:
     return np.flatnonzero(ValueFilter("", repeated).match_values(hashes)) if len(repeated) else np.empty(0, np.int64)
 
 
+def group_keys(key: PrimaryKey, rows: pa.Table) -> np.ndarray:
+    """Return a dense number for each row's key. No text is copied for each row, since a long one may repeat."""
+    keys = [combine_column(rows[name]) for name in key.columns]
+    keys = [
+        each.dictionary.dictionary_encode().indices.take(each.indices).cast(pa.int64())
+        if pa.types.is_dictionary(each.type)
+        else each
+        for each in keys
+    ]
+    return encode_groups([each if each.type == pa.string() else each.view(pa.int64()) for each in keys], len(rows))[0]
+
+
 def find_losing_rows(
     key: PrimaryKey, rows: pa.Table, arrival_order: np.ndarray, is_eligible: np.ndarray | None = None
 ) -> np.ndarray:
@@ -37,9 +49,7 @@ def find_losing_rows(
 
     A NULL version is the least. A row that is not eligible loses to any that is.
     """
-    keys = [combine_column(rows[name]) for name in key.columns]
-    keys = [each.dictionary_decode() if pa.types.is_dictionary(each.type) else each for each in keys]
-    groups, _ = encode_groups([each if each.type == pa.string() else each.view(pa.int64()) for each in keys], len(rows))
+    groups = group_keys(key, rows)
     priorities: Sequence[np.ndarray] = [arrival_order]
     if key.version_column:
         values, is_valid, *_ = view_column(combine_column(rows[key.version_column]))

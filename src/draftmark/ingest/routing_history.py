@@ -43,6 +43,7 @@ class RetiredMaps(msgspec.Struct, frozen=True):
     home_shard_ids: tuple[int, ...] = ()  # The shards of version 0.
     plain_maps: tuple[RoutingMap, ...] = ()  # One per list of shards, without exclusions and spreads.
     scattered_slots: bytes = bytes(SLOT_COUNT // 8)  # A bitmap of the slots that can be on any shard.
+    has_unknown_homes: bool = False  # Version 0 may be lost, so `home_shard_ids` may have later shards too.
 
     def add_maps(self, maps: Sequence[RoutingMap], later_map: RoutingMap) -> "RetiredMaps":
         plain_maps = list(map(RoutingMap, dict.fromkeys(each.shard_ids for each in (*self.plain_maps, *maps))))
@@ -94,7 +95,21 @@ def retire_lost_maps(values: Mapping[str, bytes], table_id: str, shard_ids: tupl
         retired.home_shard_ids or (decode_record(first_map, RoutingMap).shard_ids if first_map else shard_ids),
         (RoutingMap(shard_ids),),
         b"\xff" * (SLOT_COUNT // 8),
+        retired.has_unknown_homes or not (retired.home_shard_ids or first_map),
     )
+
+
+async def plan_home_recovery(coordinator: Coordinator, table_id: str, keyed_shard_ids: list[int]) -> dict[str, bytes]:
+    """Return the writes that end unknown `home_shard_ids` at the last shard that has primary keys of the table.
+
+    Under a jump hash, omitting the last shards moves only their own slots. So every stored key keeps its shard.
+    """
+    entry = await coordinator.read_entry(key := get_retired_key(table_id))
+    if entry is None or not (retired := decode_record(entry.value, RetiredMaps)).has_unknown_homes:
+        return {}
+    last_id = max(keyed_shard_ids or retired.home_shard_ids)
+    shard_ids = tuple(each for each in retired.home_shard_ids if each <= last_id)
+    return {key: encode_record(msgspec.structs.replace(retired, home_shard_ids=shard_ids, has_unknown_homes=False))}
 
 
 class RoutingHistory:

@@ -37,6 +37,7 @@ from draftmark.ingest.lost_pieces import (
     BatchIdentity,
     find_refusal_cause,
     has_later_deletion,
+    has_later_write,
     has_only_pieces_of,
     omit_shards,
 )
@@ -488,6 +489,13 @@ class BatchWriter:
             raise _build_loss_error(batch, "a shard", cause or "its rows were stored with another routing")
         if await has_later_deletion(self._context.coordinator, batch.schema, routing.reopened_tick):
             raise _build_loss_error(batch, "a shard", "a later DELETE may apply to its lost rows")
+        if (key := batch.schema.primary_key) and not key.version_column and batch.slots is not None:
+            router = await self._get_routing_maps(batch.schema).load_router(routing.map_version)
+            shard_ids = await asyncio.to_thread(lambda: np.unique(router.route_rows(batch.slots, routing.batch_id)))
+            missing_ids = set(shard_ids.tolist()) - {shard_id for shard_id, each in keys.items() if each.is_released}
+            losses = [each for each in lost_ticks if each.shard_id in missing_ids]
+            if await has_later_write(self._shard_client, batch.schema, routing.reopened_tick, losses):
+                raise _build_loss_error(batch, "a shard", "its lost rows could replace later rows with their keys")
 
     async def _append_lost_pieces(
         self, batch: _Batch, maps: RoutingMaps, record: BatchOpened
@@ -501,6 +509,8 @@ class BatchWriter:
         lease_tick = min(record.lease_tick, closed_tick)
         chunks = await self._cut_chunks(batch, maps, record)
         chunks = await asyncio.to_thread(omit_shards, chunks, [key for key, each in keys.items() if each.is_released])
+        if key := batch.schema.primary_key:
+            batch = dataclasses.replace(batch, schema=replace(batch.schema, primary_key=replace(key, is_resent=True)))
         piece_ticks = await self._submit_chunks(batch, chunks, lambda: lease_tick, True)
         ticks = [record.routing.reopened_tick, record.lease_tick, *(each.last_tick for each in keys.values())]
         return piece_ticks, [tick for tick in ticks if tick > batch.schema.truncated_tick]
@@ -717,6 +727,8 @@ class BatchWriter:
             self._dispatcher.get_outbox(shard_id).post_command(ReleasePieces(shard_piece_ids, result.open_tick))
 
     def _get_routing_maps(self, schema: TableSchema) -> RoutingMaps:
+        if schema.primary_key:
+            schema.require_reconciled()  # Until then, the shards of its keys may be unknown.
         if schema.table_id not in self._routing_maps:
             table_ids = {table.table_id for table in self._context.topology.tables.values()}
             self._routing_maps = {key: maps for key, maps in self._routing_maps.items() if key in table_ids}

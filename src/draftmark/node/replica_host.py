@@ -80,11 +80,15 @@ class ReplicaHost:
         self._incarnation = secrets.randbits(62)
         self._members = MemberMonitor(node.context, _MEMBER_CHECK_S_PER_NODE)
         self._snapshots = SnapshotServer(self._prepare_snapshot_source)
-        node.disk.count_unflushed_bytes = lambda: sum(store.unflushed_bytes for store in self.stores.values())
+        node.disk.count_unflushed_bytes = lambda: sum(store.pending_bytes for store in self.stores.values())
 
     @property
     def is_slow(self) -> bool:
         return self._node.is_slow
+
+    @property
+    def disk(self) -> DiskSpace:
+        return self._node.disk
 
     def get_store(self, shard_id: int) -> ShardStore:
         """Return the local store of `shard_id`; raise UNAVAILABLE if this node holds no replica of it."""

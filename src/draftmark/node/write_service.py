@@ -21,7 +21,7 @@ from draftmark.ingest.write_order import WriteFence
 from draftmark.node.replacements import ReplacementResolver
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.replication.primary import Primary
-from draftmark.storage.commands import CloseTick, DropRows, encode_entry
+from draftmark.storage.commands import CloseTick, DropRows, PurgeRows, decode_entry, encode_entry
 from draftmark.storage.disk_space import has_bulk_data
 from draftmark.storage.shard_store import TableState
 
@@ -41,6 +41,9 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
         # A malformed entry would stop every replica once it is committed.
         if has_rows := has_bulk_data(request.entry):
             host.require_row_space(request.shard_id)
+        for command in () if has_rows else decode_entry(request.entry):
+            if isinstance(command, PurgeRows):
+                await resolver.prepare_purge(request.shard_id, command)
         fence = None
         if request.order:
             primary, fence = await get_fence(request.shard_id)

@@ -129,7 +129,7 @@ def _bind_column(schema: TableSchema, column: Column) -> GeneratedColumn:
 @lru_cache(1024)
 def _bind_columns(columns: tuple[Column, ...]) -> dict[str, GeneratedColumn]:
     schema, generated = TableSchema("", columns), {}
-    for column in (each for each in columns if each.expression):
+    for column in (each for each in columns if each.expression and not each.is_dropped):
         try:
             generated[column.name] = _bind_column(schema, column)
         except DraftmarkError as error:

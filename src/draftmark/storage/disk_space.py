@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from enum import IntEnum
 from pathlib import Path
 
-from draftmark.storage.commands import AppendRows, ImportRecords, decode_entry
+from draftmark.storage.commands import AppendReplacedRows, AppendRows, ImportRecords, decode_entry
 
 MAX_RESERVE_BASE_BYTES = 25 << 30
 _PENDING_SHARE_COUNT = 32  # So up to 24 nodes on a disk can flush between Reserve.ROWS and Reserve.SMALL_FILES.
@@ -35,8 +35,12 @@ def is_disk_full(error: BaseException) -> bool:
 
 
 def has_bulk_data(entry: bytes | memoryview) -> bool:
-    """Return whether the log entry adds rows or restored batch records. Raise CORRUPT_DATA if it is malformed."""
-    return any(isinstance(command, AppendRows | ImportRecords) for command in decode_entry(entry))
+    """Return whether the log entry adds rows, copies or batch records. Raise CORRUPT_DATA if it is malformed."""
+    return any(
+        isinstance(command, AppendRows | ImportRecords)
+        or (isinstance(command, AppendReplacedRows) and command.row_count > 0)
+        for command in decode_entry(entry)
+    )
 
 
 class DiskSpace:

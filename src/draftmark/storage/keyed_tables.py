@@ -15,12 +15,14 @@ class KeyedTable(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replaced_row_count: int = 0
     applied_deletion_count: int = 0  # Every view that can cover a new row applies so many deletions,
     retained_tick: int = 0  # and omits the rows through this tick.
+    written_tick: int = 0  # Of the last rows without `PrimaryKey.is_resent`. Release 0.5.0 ignores it.
 
     def add_rows(self, tick: int, row_count: int, key: PrimaryKey) -> "KeyedTable":
         ticks = self.unresolved_ticks if tick in self.unresolved_ticks else (*self.unresolved_ticks, tick)
         limits = (
             max(self.applied_deletion_count, key.applied_deletion_count),
             max(self.retained_tick, key.retained_tick),
+            self.written_tick if key.is_resent else tick,
         )
         return KeyedTable(self.next_sequence + row_count, ticks, self.replaced_row_count, *limits)
 

@@ -1,6 +1,7 @@
 """The rows and deduplication state of one replica: the state machine that a shard's log is applied to."""
 
 import asyncio
+import struct
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -46,6 +47,7 @@ from draftmark.storage.commands import (
     DropRows,
     FindStoredKey,
     OpenBatch,
+    PurgeRows,
     decode_entry,
     encode_results,
 )
@@ -69,6 +71,7 @@ from draftmark.storage.tombstones import (
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
 RECENT_ROWS_US = 4_000_000
 MAX_RECENT_BYTES = 64 << 20
+_COPY_SIZE_RATIO = 2  # A row with a primary key reserves this multiple of its size for the row that it may replace.
 _ALL_ROWS = And()
 
 
@@ -96,6 +99,8 @@ class TableState(msgspec.Struct, frozen=True):
     is_dropped: bool
     truncation: tuple[int, int]  # See `ShardState.truncations`.
     dropped_tick: int
+    has_keys: bool = True  # Whether it has ever stored a row with a primary key. Release 0.5.0 sends neither this
+    written_tick: int = 0  # nor `KeyedTable.written_tick`.
 
 
 class ShardStore:
@@ -120,7 +125,9 @@ class ShardStore:
         self._state = checkpoint.state.copy_state()
         self._buffers: dict[str, _TableBuffer] = {}
         self._key_indexes: dict[str, TableKeyIndex] = {}
+        self._copy_reservations: dict[tuple[str, int], int] = {}  # Bytes, by table id and unresolved tick.
         self._prepared_entry: tuple[memoryview, list[Command]] | None = None
+        self._reserved_bytes = 0  # Their sum, which other threads read.
         self._scrubber = Scrubber(checkpoint.state.age_us)
 
     @property
@@ -144,6 +151,11 @@ class ShardStore:
         return self._checkpoint.size_bytes + self.unflushed_bytes
 
     @property
+    def pending_bytes(self) -> int:
+        """The disk space that the applied entries have yet to take."""
+        return self.unflushed_bytes + self._reserved_bytes
+
+    @property
     def is_purging(self) -> bool:
         table_ids = self._state.tombstones.keys() - self._checkpoint.failures.keys()
         return any(map(self._state.list_purgeable_tombstones, table_ids))
@@ -163,6 +175,20 @@ class ShardStore:
     def get_dropped_tick(self, table_id: str) -> int:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
         return max(self._state.dropped_ticks.get(table_id, 0), self._state.deferred_drop_ticks.get(table_id, 0))
+
+    def get_unreadable_tick(self, table_id: str) -> int:
+        """Like `get_dropped_tick`, without the deferred drops."""
+        return self._state.dropped_ticks.get(table_id, 0)
+
+    def get_copy_reservation(self, table_id: str, tick: int) -> int:
+        """Return the part of `pending_bytes` that is for the copies of the rows which `tick` replaces."""
+        return self._copy_reservations.get((table_id, tick), 0)
+
+    def find_purged_tick(self, command: PurgeRows) -> int:
+        """Return the last tick whose rows `command` may remove by a DELETE since the last TRUNCATE, or 0."""
+        truncation_number, _ = self._state.truncations.get(command.table_id, (0, 0))
+        tombstones = self._state.list_tombstones(command.table_id, command.deletion_count)
+        return max((each.through_tick for each in tombstones if each.number > truncation_number), default=0)
 
     def list_unresolved_tables(self, through_tick: int) -> list[str]:
         """Return the ids of the tables that may lack copies of rows that were replaced through that closed tick."""
@@ -186,6 +212,8 @@ class ShardStore:
             self.get_dropped_tick(table_id) == MAX_TICK,
             self._state.truncations.get(table_id, (0, 0)),
             self.get_dropped_tick(table_id),
+            table_id in self.keyed_tables,
+            self.keyed_tables.get(table_id, KeyedTable()).written_tick,
         )
 
     def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:
@@ -218,9 +246,16 @@ class ShardStore:
             if block is not None and isinstance(command, AppendRows):
                 self._buffer_block(command.schema, block := self._number_rows(command.schema, block))
                 block_bytes += block.size_bytes
+                if command.schema.primary_key:
+                    key, size_bytes = (command.schema.table_id, block.tick), _COPY_SIZE_RATIO * block.size_bytes
+                    self._copy_reservations[key] = self.get_copy_reservation(*key) + size_bytes
+                    self._reserved_bytes += size_bytes
             elif isinstance(command, AppendReplacedRows):
                 if block is not None:
                     self._buffer_block(command.schema, block)
+                table_id = get_keyed_table_id(command.schema.table_id)
+                if command.tick not in self.keyed_tables.get(table_id, KeyedTable()).unresolved_ticks:
+                    self._reserved_bytes -= self._copy_reservations.pop((table_id, command.tick), 0)
                 self._notify_tick_waiters()
             elif isinstance(command, CloseTick):
                 for buffer in self._buffers.values():
@@ -229,6 +264,8 @@ class ShardStore:
             elif isinstance(command, DropRows) and command.through_tick is None:
                 self._buffers.pop(command.table_id, None)
                 self._key_indexes.pop(command.table_id, None)
+                for key in [each for each in self._copy_reservations if each[0] == command.table_id]:
+                    self._reserved_bytes -= self._copy_reservations.pop(key)
                 self._buffers.pop(get_replaced_table_id(command.table_id), None)
         self.applied_index = index
         self.unflushed_bytes += max(len(payload), block_bytes)
@@ -344,6 +381,21 @@ class ShardStore:
         """Return the mean decoded size of a row in the segments that overlap (after_tick, through_tick], or 0."""
         segments, _ = self._select_rows(table_id, after_tick, through_tick)
         return sum(each.info.decoded_bytes for each in segments) // max(sum(each.row_count for each in segments), 1)
+
+    def list_tick_counts(self, table_id: str, after_tick: int, through_tick: int) -> list[tuple[int, int]]:
+        """Return ascending ticks with row counts, without I/O. The first tick of a segment may stand for later ones."""
+        segments, blocks = self._select_rows(table_id, after_tick, through_tick)
+        row_counts: Counter[int] = Counter()
+        for block in blocks:
+            row_counts[block.tick] += block.row_count
+        for segment in segments:
+            for tick, row_count in struct.iter_unpack("<qq", segment.info.tick_counts):
+                if after_tick < tick <= through_tick:
+                    row_counts[tick] += row_count
+        return sorted(row_counts.items())
+
+    def may_have_rows(self, table_id: str, after_tick: int, through_tick: int) -> bool:
+        return any(self._select_rows(table_id, after_tick, through_tick))
 
     def find_split_tick(self, table_id: str, after_tick: int, through_tick: int, row_count: int) -> int:
         """Return the first end of a segment or block `row_count` or more rows past `after_tick`, or `through_tick`."""
@@ -538,6 +590,11 @@ class ShardStore:
     def _forget_tombstones(self, purged_ids: set[tuple[str, int]]) -> None:
         """Flushed blocks still have the rows that were purged from the segments, so they are evicted too."""
         for table_id, _ in purged_ids:
+            row_count = sum(each.row_count for each in self._checkpoint.segments.get(table_id, ()))
+            if (index := self._key_indexes.get(table_id)) and index.added_count > 2 * row_count:
+                del self._key_indexes[
+                    table_id
+                ]  # Most of its keys are purged, so rebuilding it costs less than they did.
             if buffer := self._buffers.get(table_id):
                 buffer.evict_blocks(MAX_TICK)
         self._state.retain_tombstones(lambda each: (each.schema.table_id, each.number) not in purged_ids)

@@ -5,6 +5,8 @@ to its children once it has _MAX_NODE_ENTRY_COUNT. So a key is written and searc
 no step holds more than a node's entries in memory. The files are in no manifest, so opening a store deletes them.
 """
 
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -25,6 +27,10 @@ _ENTRIES_PER_WORD = 4  # Of the Bloom filter. With four bits for each, under 1% 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
+class TooManyMatchesError(Exception):
+    """A search has passed its limit. The caller narrows it."""
+
+
 def _mix_hashes(hashes: np.ndarray) -> np.ndarray:
     """The hash of an integer key is that integer."""
     mixed = hashes.view(np.uint64) * _MULTIPLIER
@@ -43,7 +49,7 @@ class _HashFile:
 
     def __init__(self, directory: Path, entries: np.ndarray, prefix_bit_count: int) -> None:
         self.entry_count, self._prefix_bit_count = len(entries), np.uint64(prefix_bit_count)
-        self.last_tick = int(entries["tick"].max())
+        self.first_tick, self.last_tick = int(entries["tick"].min()), int(entries["tick"].max())
         self._bloom_page_count = -(-len(entries) // (_ENTRIES_PER_WORD * _PAGE_WORD_COUNT))
         words, hashes = np.zeros(self._bloom_page_count * _PAGE_WORD_COUNT, np.uint64), entries["hash"]
         np.bitwise_or.at(words, self._locate_words(hashes), _compute_bloom_bits(hashes))
@@ -121,12 +127,16 @@ class _PrefixNode:
         elif len(entries):
             self.files.append(_HashFile(directory, entries, self.prefix_bit_count))
 
-    def find_entries(self, hashes: np.ndarray, bloom_bits: np.ndarray) -> list[np.ndarray]:
-        found = [each.find_entries(hashes, bloom_bits) for each in self.files]
+    def find_entries(
+        self, hashes: np.ndarray, bloom_bits: np.ndarray, after_tick: int, through_tick: float
+    ) -> Iterator[np.ndarray]:
+        for file in self.files:
+            if after_tick < file.last_tick and file.first_tick <= through_tick:
+                entries = file.find_entries(hashes, bloom_bits)
+                yield entries[(after_tick < entries["tick"]) & (entries["tick"] <= through_tick)]
         for number, part in self._split_hashes(hashes):
             if child := self.children.get(number):
-                found += child.find_entries(hashes[part], bloom_bits[part])
-        return found
+                yield from child.find_entries(hashes[part], bloom_bits[part], after_tick, through_tick)
 
 
 class TableKeyIndex:
@@ -139,19 +149,30 @@ class TableKeyIndex:
     def clear_keys(self) -> None:
         self.through_tick = 0  # It has the keys of all rows through this tick.
         self.searched_row_count = 0  # By the lookups that it would have helped, while it is empty.
+        self.added_count = 0
         self._root = _PrefixNode(0)
 
     def add_keys(self, hashes: np.ndarray, ticks: np.ndarray, dropped_tick: int) -> None:
         entries, order = np.empty(len(hashes), _ENTRY), (mixed := _mix_hashes(hashes)).argsort()
         entries["hash"], entries["tick"] = mixed[order], ticks[order]
+        self.added_count += len(entries)
         self._root.drop_files(dropped_tick)
         self._root.add_entries(self._directory, entries, dropped_tick)
 
-    def find_keys(self, hashes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """Return pairs of an index into `hashes` and the tick of a row with that hash, as two arrays."""
+    def find_keys(
+        self, hashes: np.ndarray, after_tick: int = 0, through_tick: float = math.inf, max_count: float = math.inf
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return pairs of an index into `hashes` and the tick of a row with that hash, as two arrays.
+
+        Raise TooManyMatchesError if there are over `max_count` pairs.
+        """
         order = (mixed := _mix_hashes(hashes)).argsort()
         mixed = mixed[order]
-        distinct = mixed[np.append(True, mixed[1:] != mixed[:-1])]
-        found = np.concatenate([np.empty(0, _ENTRY), *self._root.find_entries(distinct, _compute_bloom_bits(distinct))])
-        starts, stops = mixed.searchsorted(found["hash"]), mixed.searchsorted(found["hash"], "right")
-        return order[_expand_ranges(starts, stops)], found["tick"].repeat(stops - starts)
+        distinct, parts = mixed[np.append(True, mixed[1:] != mixed[:-1])], [(order[:0], np.empty(0, np.int64))]
+        for found in self._root.find_entries(distinct, _compute_bloom_bits(distinct), after_tick, through_tick):
+            starts, stops = mixed.searchsorted(found["hash"]), mixed.searchsorted(found["hash"], "right")
+            if (max_count := max_count - (stops - starts).sum()) < 0:
+                raise TooManyMatchesError
+            parts.append((order[_expand_ranges(starts, stops)], found["tick"].repeat(stops - starts)))
+        indices, ticks = map(np.concatenate, zip(*parts, strict=True))
+        return indices, ticks
