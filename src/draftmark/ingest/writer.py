@@ -489,9 +489,9 @@ class BatchWriter:
             raise _build_loss_error(batch, "a shard", cause or "its rows were stored with another routing")
         if await has_later_deletion(self._context.coordinator, batch.schema, routing.reopened_tick):
             raise _build_loss_error(batch, "a shard", "a later DELETE may apply to its lost rows")
-        if (key := batch.schema.primary_key) and not key.version_column and batch.slots is not None:
+        if (key := batch.schema.primary_key) and not key.version_column and (slots := batch.slots) is not None:
             router = await self._get_routing_maps(batch.schema).load_router(routing.map_version)
-            shard_ids = await asyncio.to_thread(lambda: np.unique(router.route_rows(batch.slots, routing.batch_id)))
+            shard_ids = await asyncio.to_thread(lambda: np.unique(router.route_rows(slots, routing.batch_id)))
             missing_ids = set(shard_ids.tolist()) - {shard_id for shard_id, each in keys.items() if each.is_released}
             losses = [each for each in lost_ticks if each.shard_id in missing_ids]
             if await has_later_write(self._shard_client, batch.schema, routing.reopened_tick, losses):
