@@ -37,6 +37,21 @@ checks its clients again, gives the pieces of abandoned batches an expired lease
 - **Catalog changes** are fenced in the coordinator: a statement that is cancelled during its commit writes the version key
   again, so the delayed transaction fails its comparison. Over PostgreSQL, a disconnect now cancels an irreversible statement.
 
+## Cost
+
+Building and admitting an entry takes 3 µs more, or 14 µs with a primary key. A gateway process sends its first entry twice after each
+change of a shard's primary, and may do so after a deletion.
+
+Three alternating runs of 6 s each, on four cores of a busy host, with three nodes and two gateways. The later code also had other
+fixes, and the host slowed down during the runs, so these show only that no large cost appeared. The figures are batches a second.
+
+| Load | Before | After |
+|---|---|---|
+| One client, 100 rows | 148, 122, 87 | 129, 88, 96 |
+| Four clients, 20,000 rows | 177, 145, 119 | 166, 124, 124 |
+| One client, 100 rows, with a `version_column` | 94, 98, 62 | 75, 65, 65 |
+| 100,000 rows with a key, beside two clients of 10 rows on the other gateway | 22, 19, 17 | 19, 18, 18 |
+
 ## Limits
 
 - A gateway learns that a client has left from a cancellation or the end of its connection. If the network between them

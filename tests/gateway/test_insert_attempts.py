@@ -89,7 +89,7 @@ def test_client_retries_an_insert_whose_response_is_lost(cluster, session, monke
 
     def lose_first_response(*arguments, **options):
         response = send_request(*arguments, **options)
-        if not lost_responses:
+        if response.request.method == "POST" and not lost_responses:
             lost_responses.append(response.status_code)
             raise httpx.ReadError("connection reset")
         return response

@@ -236,6 +236,7 @@ def test_transaction_cannot_miss_its_own_rows(cluster, session):
         for sql in (
             "SELECT count(*) FROM {}_view",
             "INSERT INTO {0} SELECT * FROM {0}",
+            "INSERT INTO {0} WITH s AS (TABLE {0}) TABLE s",
             "DELETE FROM {}",
             "COPY {} TO STDOUT",
         ):

@@ -5,12 +5,12 @@ import os
 import re
 import threading
 import uuid
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 from itertools import chain
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -30,7 +30,7 @@ from draftmark.client.batching import (
 )
 from draftmark.client.conversion import convert_to_arrow
 from draftmark.client.layouts import PartLayout, ReplayBuffer, get_current_layout, list_retry_layouts, try_layouts
-from draftmark.client.transport import Transport
+from draftmark.client.transport import RefusedRetryError, Transport
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.columnar import is_nested_type
 from draftmark.ingest.decoding.notation import Notation
@@ -46,9 +46,14 @@ _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 _QUERY_HEADERS = {"Accept": _ARROW_CONTENT_TYPE, "Content-Type": "application/json"}
 _QUERY_PATTERN = re.compile(r"[\s(;]*(select|with|explain|show|describe|values|table)\b", re.IGNORECASE)
 _INSERT_PATTERN = re.compile(r"[\s;]*insert\b", re.IGNORECASE)
+_NAME = r'"(?:[^"]|"")++"|[\w$]++'
+_TARGET_PATTERN = re.compile(rf"[\s;]*insert\s+into\b\s*(?:(?:{_NAME})\s*\.\s*)*({_NAME})", re.IGNORECASE)
+_MAX_CACHED_TABLE_COUNT = 1000
 _LOOKUP_PARALLELISM = 16
 _RESPONSE_TIMEOUT_S = 15.0
 _INSERT_RESPONSE_TIMEOUT_S = 45.0
+
+ResultT = TypeVar("ResultT")
 
 
 def connect(
@@ -77,6 +82,7 @@ class Client:
         self._lock = threading.Lock()
         self._min_watermark = ""
         self._served_watermark = ""
+        self._table_ids: dict[str, str] = {}  # By name. An outdated one costs a refused request.
 
     def __enter__(self) -> Self:
         return self
@@ -92,7 +98,7 @@ class Client:
         request: dict[str, Any] = {"sql": sql} | {name: value for name, value in options.items() if value is not None}
         text = blank_comments(sql)
         is_ddl, is_insert = _QUERY_PATTERN.match(text) is None, _INSERT_PATTERN.match(text) is not None
-        is_idempotent, request_id = is_insert or not is_ddl, is_insert and uuid.uuid4().hex
+        is_idempotent = is_insert or not is_ddl
         if self._min_watermark and not is_ddl and "as_of" not in request:
             watermarks = filter(None, [request.get("min_watermark"), self._min_watermark])
             request["min_watermark"] = format_watermark(max(parse_watermark(str(each)) for each in watermarks))
@@ -100,18 +106,30 @@ class Client:
             server_timeout_ms = 600_000 if is_ddl else 60_000
         else:
             server_timeout_ms = 30_000 if request.get("min_watermark", "") > self._served_watermark else 300
-        body = self._transport.send_request(
-            "POST",
-            "/v1/query",
-            (lambda index: msgspec.json.encode(request | {"attempt": (request_id, index)}))
-            if is_insert
-            else msgspec.json.encode(request),
-            _QUERY_HEADERS,
-            response_timeout_s=request.get("timeout_ms", server_timeout_ms) / 1000 + _RESPONSE_TIMEOUT_S,
-            retry_timeout_s=self._insert_retry_s if is_insert else self._query_retry_s,
-            retried_codes=[ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE] if is_idempotent else [ErrorCode.OVERLOADED],
-            is_idempotent=is_idempotent,
-        )
+
+        def send_statement(table_id: str) -> bytes:
+            request_id = is_insert and uuid.uuid4().hex
+            return self._transport.send_request(
+                "POST",
+                "/v1/query" + (table_id and f"?table_id={quote(table_id)}"),
+                (lambda index: msgspec.json.encode(request | {"attempt": (request_id, index)}))
+                if is_insert
+                else msgspec.json.encode(request),
+                _QUERY_HEADERS,
+                response_timeout_s=request.get("timeout_ms", server_timeout_ms) / 1000 + _RESPONSE_TIMEOUT_S,
+                retry_timeout_s=self._insert_retry_s if is_insert else self._query_retry_s,
+                retried_codes=[ErrorCode.OVERLOADED, *[ErrorCode.UNAVAILABLE] * is_idempotent],
+                is_idempotent=is_idempotent,
+            )
+
+        try:
+            body = (
+                self._write_table(name, send_statement) if (name := _find_insert_target(text)) else send_statement("")
+            )
+        except RefusedRetryError as error:
+            if is_insert and error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
+                raise DraftmarkError(error.code, f"{error}; an earlier attempt may have stored the rows") from None
+            raise
         answer = decode_answer(body)
         with self._lock:
             self._served_watermark = max(self._served_watermark, answer.watermark)
@@ -130,10 +148,42 @@ class Client:
         with _name_key_in_errors(idempotency_key):
             return self._insert_table(table_name, table, idempotency_key, is_keyed)
 
+    def _write_table(self, table_name: str, send_write: Callable[[str], ResultT]) -> ResultT:
+        """Call `send_write` with the table's id, so that no retry stores rows in another table that takes the name."""
+        table_id = self._table_ids.get(table_name) or self._fetch_table_id(table_name)
+        while True:
+            try:
+                return send_write(table_id)
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.UNKNOWN_TABLE:
+                    raise
+                old_id, table_id = table_id, self._fetch_table_id(table_name)
+                if table_id in (old_id, "") or (isinstance(error, RefusedRetryError) and self._has_table_id(old_id)):
+                    raise
+
+    def _fetch_table_id(self, table_name: str) -> str:
+        """Return "" if the request is refused, since the write then gets a more precise error."""
+        if len(self._table_ids) >= _MAX_CACHED_TABLE_COUNT:
+            self._table_ids.clear()
+        try:
+            body = self._get_resource(_format_table_path(table_name), self._insert_retry_s)
+        except DraftmarkError as error:
+            if error.retryable:
+                raise
+            return ""
+        table_id = self._table_ids[table_name] = msgspec.json.decode(body)["table_id"]
+        return table_id
+
+    def _has_table_id(self, table_id: str) -> bool:
+        tables = msgspec.json.decode(self._get_resource("/v1/tables", self._insert_retry_s))["tables"]
+        return any(table["table_id"] == table_id for table in tables)
+
     def _insert_table(self, table_name: str, table: pa.Table, idempotency_key: str, is_keyed: bool) -> InsertResult:
         if _is_single_request(table):
             try:
-                return self._send_rows(table_name, "", table, idempotency_key)
+                return self._write_table(
+                    table_name, partial(self._send_rows, table_name, rows=table, idempotency_key=idempotency_key)
+                )
             except DraftmarkError as error:  # The limit also counts the columns that `table` lacks.
                 if error.code is not ErrorCode.LIMIT_EXCEEDED:
                     raise
@@ -285,9 +335,10 @@ class Client:
     def get_status(self) -> dict[str, Any]:
         return msgspec.json.decode(self._get_resource("/v1/status"))
 
-    def _get_resource(self, path: str) -> bytes:
+    def _get_resource(self, path: str, retry_timeout_s: float | None = None) -> bytes:
+        retry_timeout_s = self._query_retry_s if retry_timeout_s is None else retry_timeout_s
         return self._transport.send_request(
-            "GET", path, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._query_retry_s
+            "GET", path, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=retry_timeout_s
         )
 
     def _send_part(self, layout: PartLayout, rows: pa.Table, idempotency_key: str) -> InsertResult:
@@ -313,6 +364,13 @@ class Client:
         return result
 
 
+def _find_insert_target(text: str) -> str | None:
+    """Return the table's name if `text`, which has no comments, is an INSERT. SQL folds only ASCII letters."""
+    if not (match := _TARGET_PATTERN.match(text)):
+        return None
+    return match[1][1:-1].replace('""', '"') if match[1].startswith('"') else match[1].encode().lower().decode()
+
+
 def _format_table_path(table_name: str) -> str:
     """Dots are encoded too, because the segments . and .. would be removed from the URL."""
     return "/v1/tables/" + quote(table_name, safe="").replace(".", "%2E")
@@ -325,7 +383,8 @@ def _name_key_in_errors(idempotency_key: str, is_partly_stored: bool = False) ->
         yield
     except DraftmarkError as error:
         note = f"The rows may be partly stored; repeat the call with idempotency_key={idempotency_key!r}."
-        if (error.retryable or is_partly_stored) and note not in getattr(error, "__notes__", ()):
+        may_be_stored = error.retryable or is_partly_stored or isinstance(error, RefusedRetryError)
+        if may_be_stored and note not in getattr(error, "__notes__", ()):
             error.add_note(note)
         raise
 

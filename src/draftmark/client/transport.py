@@ -18,6 +18,10 @@ _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 
 
+class RefusedRetryError(DraftmarkError):
+    """The final error of a request of which an earlier attempt may have been executed."""
+
+
 class Transport:
     """Thread-safe. Requests go to one gateway until it fails, then to the next."""
 
@@ -68,7 +72,7 @@ class Transport:
         """
         started_s = time.monotonic()
         backoff_s = _INITIAL_BACKOFF_S
-        attempt_count = 0
+        attempt_count, may_be_executed = 0, False
         while True:
             url_index = self._url_index
             url = self._urls[url_index]
@@ -82,7 +86,8 @@ class Transport:
                 error = DraftmarkError(
                     ErrorCode.UNAVAILABLE, f"no response from {url}: {cause or type(cause).__name__}"
                 )
-                if not is_idempotent and not isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout):
+                may_be_executed |= not isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout)
+                if not is_idempotent and may_be_executed:
                     raise DraftmarkError(error.code, f"{error}; the statement may have been executed") from cause
                 if isinstance(cause, httpx.ReadTimeout):
                     response_timeout_s *= 2
@@ -92,7 +97,8 @@ class Transport:
                     return response.content
                 error = _decode_error(response)
                 if error.code not in retried_codes:
-                    raise error
+                    raise RefusedRetryError(error.code, error.message) if may_be_executed else error
+                may_be_executed |= error.code is not ErrorCode.OVERLOADED
             self._url_index = (url_index + 1) % len(self._urls)
             attempt_count += 1
             if attempt_count % len(self._urls) == 0:

@@ -45,6 +45,7 @@ class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     allow_partial: bool = True  # A PostgreSQL session has other defaults for these two.
     allow_wide: bool = True
     idempotency_key: str | None = None  # Of an INSERT.
+    table_id: str | None = None  # That the table of an INSERT must have.
     # Of an INSERT without that key: a unique id, and the number of times that the client has sent it before.
     attempt: (
         tuple[Annotated[str, msgspec.Meta(max_length=128)], Annotated[int, msgspec.Meta(ge=0, le=1 << 31)]] | None

@@ -176,6 +176,9 @@ class TableWriter:
         """
         by_table_id: dict[str, list[PreparedInsert]] = {}
         for insert in inserts:
+            if request.table_id not in (None, insert.schema.table_id):
+                message = f'another table has taken the name "{insert.schema.name}": its id differs from table_id'
+                raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
             by_table_id.setdefault(insert.schema.table_id, []).append(insert)
         tables, sender = list(by_table_id.values()), _BatchSender(self._insert_rows, user, deadline)
         digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)])).digest()

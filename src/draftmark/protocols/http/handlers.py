@@ -238,13 +238,15 @@ async def _read_query_body(request: Request, reservation: Reservation) -> list[b
 
 
 def _decode_query(request: Request, chunks: list[bytes]) -> QueryRequest:
-    """Also apply the user's settings and the header Idempotency-Key."""
+    """Also apply the user's settings and the header Idempotency-Key, and the parameter table_id."""
     query = _decode_body(_query_decoder, chunks)
     if settings := request.user.settings:
         given_names, fields = _decode_body(_field_decoder, chunks), parse_request_fields(dict(settings))
         query = msgspec.structs.replace(query, **{name: fields[name] for name in fields if name not in given_names})
     if b"idempotency-key" in request.headers:
         query = msgspec.structs.replace(query, idempotency_key=request.get_header(b"idempotency-key"))
+    if query.attempt and (table_id := request.get_query_parameter("table_id")):  # Release 0.5.0 would refuse a field.
+        query = msgspec.structs.replace(query, table_id=table_id)
     return query
 
 

@@ -87,9 +87,9 @@ def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Seq
         start += row_count
 
 
-def _has_select(statement: Statement) -> bool:
+def _has_query(statement: Statement) -> bool:
     """False spares a long VALUES list a second parse."""
-    return any("select" in fragment.lower() for fragment in statement.fragments)
+    return any(word in text for text in map(str.lower, statement.fragments) for word in ("select", "table"))
 
 
 class Session:
@@ -416,7 +416,7 @@ class Session:
 
     async def _check_reads(self, statement: Statement, literals: list[str]) -> None:
         """Refuse a statement that would miss the rows which the transaction has yet to store."""
-        if self._transaction.inserts and (statement.keyword != "insert" or _has_select(statement)):
+        if self._transaction.inserts and (statement.keyword != "insert" or _has_query(statement)):
             self._transaction.check_reads(await self._executor.list_table_ids(statement, literals))
 
     async def _run_insert(self, statement: Statement, portal: _Portal) -> Result:
