@@ -12,9 +12,12 @@ last argument of every other row became 1. Generated columns and joined keys hav
 now also covers constant arguments. Kernels that fail as a whole, such as `to_char` beyond the year 9999, find the row by
 bisection. Before, one such row that was inserted during `ADD COLUMN` failed every read of the column.
 
+By probing, a generated `NUMERIC` of over 38 digits did the same, -2^63 passed for a `NUMERIC(18, 0)`, and a generated date beyond the year 9999 was
+accepted although no result can hold it. Each is now refused in an insert, and NULL in a stored row.
+
 **Stored data.** No row stores a generated value, so scans are right at once. Models that 0.5.0 trained keep the wrong
 values until `OPTIMIZE TABLE`.
 
 **Cost.** None for rows that are all active.
 
-**Tests.** The first two of `tests/sql/test_joined_values.py`.
+**Tests.** The first three of `tests/sql/test_joined_values.py`.

@@ -17,4 +17,12 @@ rows. `str.strip` is quadratic, and each chunk of a lookup encoded the whole joi
 
 **Fix.** [One bound for every caller](../bounded-evaluation.md). Long sets of trimmed characters are hashed.
 
+The check of an inserted batch has a budget too, so it stops when its client leaves.
+
+**Recovery.** 0.5.0 passed 3 GB on 35,000 rows whose generated texts had 1.7 GB, and was killed. This version opened that directory, answered and
+retrained at 1.4 GB. With 200,000 rows and 10 GB of generated texts, the node peaked at 1.7 GB.
+
+**Cost.** About 15 µs for each expression of a query: 0.10 to 0.13 ms became 0.115 to 0.145 ms, as the minimum of 3,000 runs. Scans of
+1M rows differed by less than the host's noise. A generated `NUMERIC` quotient still takes about 9 µs a row.
+
 **Tests.** `tests/limits/test_expression_limits.py`, and the test of a large joined table in `tests/sql/test_joined_values.py`.

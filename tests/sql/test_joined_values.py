@@ -31,6 +31,23 @@ def test_generated_value_is_null_only_where_it_is_undefined(expression, expected
     assert bind_generated_columns(schema)["g"].compute_values(rows, raises_errors=False).to_pylist() == expected
 
 
+@pytest.mark.parametrize(
+    ("type_name", "expression", "number"),
+    [
+        ("NUMERIC(18, 0)", "i", -(2**63)),
+        ("NUMERIC(18, 0)", "i * 1.0 * i * i", 2**62),
+        ("DATE", "DATE '2001-01-01' + i::int", 10**7),
+    ],
+)
+def test_generated_value_beyond_its_type_is_refused_or_null(type_name, expression, number):
+    definition = f"g {type_name} GENERATED ALWAYS AS ({expression}) STORED"
+    generated = bind_generated_columns(parse_statement(f"CREATE TABLE t (i BIGINT, {definition})").schema)["g"]
+    rows = pa.table({"i": [1, number]})
+    assert generated.compute_values(rows, raises_errors=False).is_valid().to_pylist() == [True, False]
+    with pytest.raises(DraftmarkError, match="out of range"):
+        generated.compute_values(rows, raises_errors=True)
+
+
 def test_joined_key_uses_a_computed_argument():
     database = Database(t=("k INT", [1, 2, 2, 3]), u=("k INT, s TEXT", [1, 2, 3], ["ab:1", "c:2", "ab:3"]))
     sql = "SELECT substring(s, 1, strpos(s, ':') - 1), COUNT(*) FROM t JOIN u USING (k) GROUP BY 1 ORDER BY 1"

@@ -17,12 +17,14 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.binding.binder import Binder
 from draftmark.sql.binding.functions import Clock, build_function
+from draftmark.sql.binding.literals import MAX_TIMESTAMP_US, MIN_TIMESTAMP_US
 from draftmark.sql.binding.operators import build_arithmetic, build_cast
 from draftmark.sql.binding.table_scope import build_table_scope, decode_column
 from draftmark.sql.evaluation.chunks import get_chunk, map_chunks
 from draftmark.sql.evaluation.numbers import build_range_error
 from draftmark.sql.evaluation.row_expressions import encode_expression, evaluate_rows
 from draftmark.sql.expressions import (
+    TIME_TYPES,
     Constant,
     Expression,
     SqlType,
@@ -57,11 +59,13 @@ class GeneratedColumn(NamedTuple):
         column, values = self.column, evaluate_rows(self.encoded, rows, raises_errors=raises_errors)
         if column.type is ColumnType.BOOLEAN:
             return pa.DictionaryArray.from_arrays(values.cast(pa.int32()), ["false", "true"])
-        if column.type is ColumnType.NUMERIC:
-            is_too_large = pc.greater_equal(pc.abs(values), np.int64(10**column.precision))
-            if raises_errors and pc.any(is_too_large).as_py():
-                raise build_range_error(SqlType.NUMERIC)
-            values = pc.if_else(is_too_large, None, values)
+        if column.type is ColumnType.NUMERIC or self.value.type in TIME_TYPES:
+            limit = 10**column.precision - 1
+            low, high = (MIN_TIMESTAMP_US, MAX_TIMESTAMP_US) if self.value.type in TIME_TYPES else (-limit, limit)
+            is_outside = pc.or_(pc.less(values, np.int64(low)), pc.greater(values, np.int64(high)))
+            if raises_errors and pc.any(is_outside).as_py():
+                raise build_range_error(self.value.type)
+            values = pc.if_else(is_outside, None, values)
         return values.cast(ARROW_TYPES[column.storage_type])
 
 
@@ -123,7 +127,9 @@ def _bind_column(schema: TableSchema, column: Column) -> GeneratedColumn:
         if (other := schema.get_column(name)).expression:
             raise build_invalid_error(f'{_CLAUSE} cannot read the generated column "{other.public_name}"')
     stored = _scale_number(column, source, clocks[0]) if column.type is ColumnType.NUMERIC else remove_decimals(value)
-    return GeneratedColumn(column, source, value, stored, encode_expression(stored), input_names)
+    # Only an operator can make a value NULL that has too many digits for any array.
+    narrowed = build_cast(stored, SqlType.BIGINT) if column.type is ColumnType.NUMERIC else stored
+    return GeneratedColumn(column, source, value, stored, encode_expression(narrowed), input_names)
 
 
 @lru_cache(1024)
