@@ -1,6 +1,6 @@
 """Every function and operator gives its result or a refusal in bounded memory and steps, in each caller.
 
-The limits are scaled down, so that inputs which expand to 40 MB pass them several times over.
+The limits are scaled down, so that inputs which expand to 30 MB pass them several times over.
 """
 
 import time
@@ -23,7 +23,8 @@ from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage.generated_values import read_generated_rows
 from tests.sql.harness import Database
 
-ROW_COUNT, TEXT_LENGTH = 800, 50_000
+ROW_COUNT, TEXT_LENGTH = 500, 60_000
+DECIMAL_ROW_COUNT, MAX_DECIMAL_ROW_COUNT = 100, 40  # Decimals are slow to trace.
 MAX_CHUNK_BYTES, MAX_QUERY_BYTES, MAX_PEAK_BYTES = 2 << 20, 8 << 20, 20 << 20
 MAX_STEP_CPU_S = 2.0  # Between two checks of the deadline.
 POOLS = []  # A pool must outlive its buffers.
@@ -33,7 +34,7 @@ TEXTS = {
     "left": "left({s}, -i)",
     "right": "right({s}, -i)",
     "substring": "substring({s}, i)",
-    "substr": "substr({s}, 2, 50000 - i)",
+    "substr": "substr({s}, 2, 60000 - i)",
     "split_part": "split_part({s}, i::text || '!', 1)",
     "replace": "replace({s}, i::text, '')",
     "btrim": "btrim({s}, left({s}, i % 3))",
@@ -95,8 +96,8 @@ EXPRESSIONS = {
     **{name: ("BOOLEAN", sql) for name, sql in CONDITIONS.items()},
 }
 SERIES = (
-    "(SELECT g AS i, (g / 100.0)::numeric(10, 2) AS price, TIMESTAMP '2026-01-01' + INTERVAL '1 day' AS ts "
-    f"FROM generate_series(1, {ROW_COUNT}) g) AS rows"
+    "(SELECT g AS i, g::numeric(10, 2) AS price, (DATE '2026-01-01' + g)::timestamp AS ts "
+    "FROM generate_series(1, {row_count}) g) AS rows"
 )
 QUERIES = {
     "aggregate": "SELECT COUNT(*), MAX({number}) FROM t",
@@ -114,7 +115,7 @@ def draw_text(random, length):
 
 
 @cache
-def create_database():
+def create_database(row_count=ROW_COUNT):
     random = Random(1)
     texts = [draw_text(random, TEXT_LENGTH) for _ in range(20)]
     columns = [
@@ -124,7 +125,7 @@ def create_database():
         range(ROW_COUNT),
         np.arange(ROW_COUNT) * 3_600_000_001,
     ]
-    return Database(t=(COLUMNS, *columns), u=("k INTEGER", range(0, 5000, 3)))
+    return Database(t=(COLUMNS, *(each[:row_count] for each in columns)), u=("k INTEGER", range(0, 5000, 3)))
 
 
 @contextmanager
@@ -140,6 +141,7 @@ def measure_work(monkeypatch, has_budget):
     POOLS.append(pool)
     with monkeypatch.context() as patch:
         patch.setattr(chunks, "MAX_CHUNK_BYTES", MAX_CHUNK_BYTES)
+        patch.setattr(chunks, "_MAX_DECIMAL_ROW_COUNT", MAX_DECIMAL_ROW_COUNT)
         patch.setattr(query_budget, "MAX_QUERY_BYTES", MAX_QUERY_BYTES if has_budget else np.inf)
         tracemalloc.start()
         try:
@@ -176,6 +178,10 @@ def check_caller(monkeypatch, function, has_budget):
     return True
 
 
+def count_rows(template):
+    return DECIMAL_ROW_COUNT if "price" in template or "{n}" in template else ROW_COUNT
+
+
 def fill_template(template, text):
     return template.format(s=text, n="(1e300 / (price + 3))", t="ts")
 
@@ -189,19 +195,21 @@ def test_every_function_and_operator_has_an_expression():
 def test_query_is_bounded(monkeypatch, name):
     (type_name, template), random = EXPRESSIONS[name], Random(name)
     constant = f"'{draw_text(random, TEXT_LENGTH)}'"
+    row_count = count_rows(template)
     inputs = random.sample(["distinct_text", "repeated_text", constant], 3)
     for index, (caller, query) in enumerate(QUERIES.items()):
         value = fill_template(template, constant if "series" in caller else inputs[index % 3])
         number = f"length({value})" if type_name == "TEXT" else f"({value})::int"
-        sql = query.format(number=number, value=value if type_name == "TEXT" else number)
-        is_answered = check_caller(monkeypatch, lambda sql=sql: create_database().query(sql), has_budget=True)
+        sql = query.format(row_count=row_count, number=number, value=value if type_name == "TEXT" else number)
+        is_answered = check_caller(monkeypatch, lambda sql=sql: create_database(row_count).query(sql), has_budget=True)
         assert is_answered or (type_name == "TEXT" and "{value}" in query), caller
 
 
 @pytest.mark.parametrize("name", EXPRESSIONS)
 def test_generated_column_is_bounded(monkeypatch, name):
     """Inserts call the check. Training, scans, backups and the lookups of primary keys read the rows."""
-    (type_name, template), rows = EXPRESSIONS[name], create_database().rows
+    type_name, template = EXPRESSIONS[name]
+    rows = create_database(count_rows(template)).rows
     expression = fill_template(template, Random(name).choice(["distinct_text", "repeated_text"]))
     definition = f"g {type_name} GENERATED ALWAYS AS ({expression}) STORED"
     schema = parse_statement(f"CREATE TABLE t ({COLUMNS}, {definition})").schema
@@ -212,7 +220,7 @@ def test_generated_column_is_bounded(monkeypatch, name):
 
     assert check_caller(monkeypatch, lambda: check_inserted_rows(schema, rows), has_budget=False)
     assert check_caller(monkeypatch, read_hashes, has_budget=False)
-    assert len(read_hashes()) == ROW_COUNT
+    assert len(read_hashes()) == len(rows)
 
 
 @pytest.mark.parametrize("template", ["CASE {} END", "{}"])
