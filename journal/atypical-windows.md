@@ -28,3 +28,12 @@ within 15 s of `finalize-upgrade`; only the window of 200,000 rows was fitted ag
 
 **Cost.** Up to two more runs, about 1 ms a query each, and only for a table with such a window. In simulated streams of 2M rows without drift, no window of `freight`, `payments`, `wide`,
 `ad_bids` or `cdn_requests` was labelled. With many separate episodes, the smallest neighboring families are added, and share their widths until `OPTIMIZE TABLE`.
+
+## A drifting feed
+
+Three nodes with 12M rows got 40,000 rows/s for six minutes, with default settings but no learning. Every 36 s, the drift changed: surcharges, a unit 1,000 times smaller, late rows,
+distinct payloads, trip numbers, sentinels and NULLs. None of 3,600 queries was refused, and no node passed 910 MB. The half-widths of a count, a sum and an average over the first rows
+stayed the same to three digits.
+
+In a first run, the late rows fell into the queried time range, and one window had both them and the costs in the smaller unit. The sum's half-width then rose from 8% to about 70%, since
+any unsampled late row could have had such a cost. The count and the average rose by under a tenth.
