@@ -213,3 +213,14 @@ The run on 32 cores was not repeated.
 - The copies still get a whole budget. Their sample had only 17,000 rows here, so this run could not show its cost.
 - Without saturation, none of 2,250 queries failed, so the refusals of the one-host run were not reproduced.
 - Nodes are unchanged. Reading rows for lookups and copies was 14 to 27% of their samples.
+
+## Bounded resolution
+
+"Memory is one tick's keys" was wrong three times: a tick held [all its losers, all earlier versions of its keys, and each key's text](bugs/keyed-resolution-memory.md).
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Many versions of a key | One read as before, with a budget of three versions a key. Past it, ranges of ticks are read newest first, and a key leaves the search at its version without a copy. | Always in ranges: about ten reads for a tick of new keys. An index of only the winners: it must change after the copies commit, and a failover rebuilds it from all rows anyway. |
+| Many losers | They are read, encoded and appended an entry at a time. | Refusing the batch: its size says nothing about the rows that it replaces. |
+| Many keys in a tick | Above 128 MB, partitions by hash, each of which reads the tick again | |
+| [Disk space](bugs/replaced-rows-fill-disks.md) | A row reserves twice its size. Further copies wait for space, and `TRUNCATE` purges early. | Copies of only the key: estimates could not subtract them, and old gateways would not know. |

@@ -20,7 +20,7 @@ from draftmark.sql.aggregation import And, RangeCondition
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage import shard_store
 from draftmark.storage.commands import AddTombstone, AppendReplacedRows, CloseTick, DropRows, PurgeRows, decode_entry
-from draftmark.storage.disk_space import has_bulk_data
+from draftmark.storage.disk_space import Reserve, has_bulk_data
 from tests.keys.feed import run_feed
 from tests.keys.test_storage import Shard
 from tests.views.harness import wait_until
@@ -146,12 +146,30 @@ def test_copies_take_only_the_space_that_their_tick_has_reserved(tmp_path, monke
             patch.setattr(replacements, "_MIN_RESERVED_BYTES", 0)
             resolution = asyncio.create_task(ReplacementResolver(shard).resolve_ticks(0, 30))
             await asyncio.wait([resolution, asyncio.create_task(is_refused.wait())], return_when="FIRST_COMPLETED")
-            assert count_copies(shard) == 20_000
+            assert count_copies(shard) == 20_000 and "do not fit" in shard.space_waits[0, "t"]
             monkeypatch.setattr(shard, "propose", lambda *each: entries.append(each[1]) or Shard.propose(shard, *each))
         await resolution
         assert shard.read_values(30) == [(key, 2) for key in range(20_000)]
         assert isinstance(decode_entry(entries[0])[0], AppendReplacedRows) and has_bulk_data(entries[0])
 
+    asyncio.run(run_history())
+
+
+def test_many_copies_leave_space_for_other_tables(tmp_path, monkeypatch):
+    async def run_history():
+        shard, keys = Shard(tmp_path, "BIGINT"), np.random.default_rng(0).integers(0, 2**62, 20_000)
+        await shard.append_rows(keys, 0)
+        await shard.close_tick()
+        await shard.append_rows(keys, 1)
+        await shard.apply_commands(CloseTick(20))
+        await shard.restart_store()  # Forgets the reservation.
+        for spare_bytes, row_count in ((1 << 16, 0), (1 << 24, 20_000)):
+            spare = {Reserve.ROWS: spare_bytes, Reserve.NEW_REPLICA: -1}
+            monkeypatch.setattr(shard.disk, "measure_spare_bytes", lambda key, spare=spare: spare.get(key, 1 << 30))
+            await replacements._Resolution(shard, 0, "t").append_copies()
+            assert count_copies(shard) == row_count
+
+    monkeypatch.setattr(replacements, "_MIN_RESERVED_BYTES", 0)
     asyncio.run(run_history())
 
 

@@ -26,7 +26,7 @@ class Shard:
     """It is its own ReplicaHost."""
 
     def __init__(self, directory, key_type):
-        self.disk = DiskSpace(directory)
+        self.disk, self.space_waits = DiskSpace(directory), {}
         self.directory, self.store = directory, ShardStore(directory, 0, 0)
         self.schema = replace(parse_statement(f"CREATE TABLE t (k {key_type} PRIMARY KEY, n INT)").schema, table_id="t")
 
@@ -118,15 +118,52 @@ def test_deletion_and_drop_purge_the_copies(tmp_path):
     asyncio.run(run_history())
 
 
-def test_lost_copies_refuse_reads(tmp_path):
+def lose_copies(shard, segment_index, later_commands=()):
+    shard.store._checkpoint.segments["t-replaced"][segment_index].file.path.write_bytes(b"damaged")
+    remove_damaged_files(shard.directory, 0, shard.directory.with_name("quarantine"), later_commands)
+    shard.store = ShardStore(shard.directory, 0, 0)
+
+
+@pytest.mark.parametrize("segment_index", [0, 1, 2])
+def test_lost_copies_are_found_again(tmp_path, monkeypatch, segment_index):
+    """The log has an update and its copies after the checkpoint, and a deletion that is not purged."""
+
+    async def run_history():
+        shard, snapshots, entries = Shard(tmp_path / "store", "BIGINT"), {}, []
+        for value in range(5):
+            if value == 4:
+                monkeypatch.setattr(shard, "propose", lambda *each: entries.append(each) or Shard.propose(shard, *each))
+            await shard.append_rows(np.arange(100 - 10 * value), value)
+            snapshots[tick] = shard.read_values(tick := await shard.close_tick())
+            if value < 4:
+                await shard.store.checkpoint()
+        schema = replace(shard.schema, deletion_count=1)
+        await shard.apply_commands(AddTombstone(schema, 0, tick, RangeCondition("n", ((3, 4),))))
+        expected = shard.read_values(tick, schema)
+        lose_copies(shard, segment_index)
+        for entry in entries:
+            await Shard.propose(shard, *entry)
+        assert shard.read_values(await shard.close_tick(), schema) == expected
+        assert all(shard.read_values(tick) == rows for tick, rows in snapshots.items())
+        copies = shard.read_values(tick, derive_replaced_schema(shard.schema))
+        assert len(copies) == len(set(copies)) == 90 + 80 + 70 + 60
+
+    asyncio.run(run_history())
+
+
+@pytest.mark.parametrize("is_checkpointed", [False, True])
+def test_lost_copies_refuse_reads_after_a_purge(tmp_path, is_checkpointed):
     async def run_history():
         shard = Shard(tmp_path / "store", "BIGINT")
-        await shard.append_rows([1, 1], 0)
-        tick = await shard.close_tick()
+        for value in range(2):
+            await shard.append_rows([1], value)
+            tick = await shard.close_tick()
+        shard.schema = replace(shard.schema, deletion_count=1)
+        commands = [AddTombstone(shard.schema, 0, tick, RangeCondition("n", ((1, 2),))), PurgeRows("t", 1)]
+        await shard.apply_commands(*commands * is_checkpointed)
         await shard.store.checkpoint()
-        shard.store._checkpoint.segments["t-replaced"][0].file.path.write_bytes(b"damaged")
-        remove_damaged_files(shard.directory, 0, tmp_path / "quarantine")
-        shard.store = ShardStore(shard.directory, 0, 0)
+        lose_copies(shard, 0, commands * (not is_checkpointed))
+        await shard.apply_commands(*commands)
         with pytest.raises(DraftmarkError, match="restore the table"):
             shard.read_values(tick)
 

@@ -60,7 +60,7 @@ def _find_uncounted_starts(
         if (cut := table.uncounted_start) is None:
             continue
         deletions = manifest.tables.get(keyed_id := get_keyed_table_id(table_id), TableView()).deletions
-        if deletions.tombstone_tick > cut.tick:  # The earlier copies are obsolete, and may be purged.
+        if min(deletions.tombstone_tick, deletions.effective_tick) > cut.tick:  # Its earlier copies may be purged.
             starts[table_id] = Cut(deletions.tombstone_tick)
         elif (
             table_id in unresolved_ids

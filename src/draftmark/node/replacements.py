@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 8 << 20  # Of decoded values.
 _MIN_RESERVED_BYTES = 64 << 10  # For the copies of a tick, beyond those that its rows have reserved.
+_SPARE_SHARE_COUNT = 16  # Below Reserve.NEW_REPLICA, a tick's other copies get one such share of the space for rows.
 _SPACE_POLL_INTERVAL_S = 0.5
 _PURGE_TIMEOUT_S = 5.0
 
@@ -53,10 +54,16 @@ class _Resolution:
 
     async def wait_for_space(self) -> None:
         """Return once another attempt can make progress. The table is `behind` meanwhile."""
-        if self._is_current() and not self._has_space():
-            logger.warning("the replaced rows of table %s wait for disk space", self._search.schema.name)
-        while self._is_current() and not self._has_space():
-            await asyncio.sleep(_SPACE_POLL_INTERVAL_S)
+        key, name = (self._shard_id, self._table_id), self._search.schema.name
+        try:
+            while self._is_current() and not self._has_space():
+                self._host.space_waits[key] = (
+                    f'the rows that an update of table "{name}" replaced do not fit; add disk space, or remove rows '
+                    "with DROP TABLE or TRUNCATE"
+                )
+                await asyncio.sleep(_SPACE_POLL_INTERVAL_S)
+        finally:
+            self._host.space_waits.pop(key, None)
 
     async def generate_blocks(self) -> AsyncGenerator[_Block]:
         async with aclosing(self._search.generate_readers()) as readers:
@@ -78,6 +85,11 @@ class _Resolution:
         return (table.replaced_row_count, self._get_removals()) == (self._earlier_row_count, self._removals)
 
     def _has_space(self) -> bool:
+        """Many copies stop early, which leaves space for other tables, and for the log that a slower replica needs."""
+        disk = self._host.disk
+        is_large = -self._reserved_bytes > max(disk.measure_spare_bytes(Reserve.ROWS) // _SPARE_SHARE_COUNT, 0)
+        if is_large and not disk.has_space(Reserve.NEW_REPLICA):
+            return False
         try:
             self._host.require_row_space(self._shard_id)
         except DraftmarkError as error:

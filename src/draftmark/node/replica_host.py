@@ -65,6 +65,7 @@ class ReplicaHost:
         self, node: NodeResources, directory: DataDirectory, record_file: ShardRecordFile, activator: Activator
     ) -> None:
         self.stores: dict[int, ShardStore] = {}
+        self.space_waits: dict[tuple[int, str], str] = {}  # By shard id and table id, what waits for disk space.
         self._node = node
         self._node_id = node.context.node_config.node_id
         self._topology = node.context.topology
@@ -253,6 +254,7 @@ class ReplicaHost:
             for key, each in self._replicas.items()
             if each.is_voter and (cause := each.describe_missing_space())
         ]
+        causes += [("disk_almost_full", key, cause) for (key, _), cause in self.space_waits.items()]
         problems = [(kind, f"shard-{shard_id} on {self._node_id}: {cause}") for kind, shard_id, cause in causes]
         if not self._node.disk.has_space(Reserve.ROWS):
             message = f"the disk of {self._node_id} is almost full; a shard with two such replicas refuses rows"

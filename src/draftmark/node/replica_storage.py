@@ -3,6 +3,7 @@
 import logging
 import struct
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from draftmark.replication.messages import Position
 from draftmark.replication.methods import CopyContents
 from draftmark.replication.override import is_override_source
 from draftmark.storage.checkpoints import remove_damaged_files
-from draftmark.storage.commands import AppendRows, decode_entry
+from draftmark.storage.commands import AppendRows, Command, decode_entry
 from draftmark.storage.data_files import DamagedFileError, DataFile
 from draftmark.storage.manifest import MANIFEST_NAME, Manifest, read_manifest
 from draftmark.storage.shard_state import ShardState
@@ -53,7 +54,7 @@ def open_replica_storage(
         if record.former_members and not read_last_position(directory, wal_records, record.shard_id).log_index:
             message = f"the copy is empty; run recover-shard from {' or '.join(record.former_members)} instead"
             raise DamagedStoreError(ErrorCode.CORRUPT_DATA, message)
-        _salvage_store(directory, record.shard_id)
+        _salvage_store(directory, wal_records, record.shard_id)
     elif is_superseded and not is_only_copy:
         if record.epoch == record.generation:
             return None
@@ -114,20 +115,24 @@ def read_contents(
             for tick, row_count in struct.iter_unpack("<qq", tick_counts):
                 (damaged_row_counts if segment.file.name == damaged_name else row_counts)[tick] += row_count
                 first_ticks.setdefault(table.schema.table_id, tick)
-    log, checkpoint = _replay_log(wal_records), Position.unpack(manifest.index)
-    log.finish_replay(checkpoint)
-    with suppress(DraftmarkError):  # The copy ends at a damaged entry.
-        for index in range(checkpoint.log_index + 1, log.last_index + 1):
-            for command in decode_entry(payload) if (payload := log.get_payload(index).read()) else ():
-                _, block = state.apply_command(command, lambda *_: None)
-                if block is not None and isinstance(command, AppendRows):
-                    row_counts[block.tick] += block.row_count
-                    first_ticks.setdefault(command.schema.table_id, block.tick)
+    for command in _read_later_commands(wal_records, Position.unpack(manifest.index)):
+        _, block = state.apply_command(command, lambda *_: None)
+        if block is not None and isinstance(command, AppendRows):
+            row_counts[block.tick] += block.row_count
+            first_ticks.setdefault(command.schema.table_id, block.tick)
     deletion_counts = {
         key: max([state.purged_counts.get(key, 0), *(each.number for each in state.tombstones.get(key, ()))])
         for key in first_ticks
     }
     return CopyContents(state.closed_tick, row_counts, damaged_row_counts, first_ticks, deletion_counts)
+
+
+def _read_later_commands(wal_records: list[WalRecord], checkpoint: Position) -> Iterator[Command]:
+    log = _replay_log(wal_records)
+    log.finish_replay(checkpoint)
+    with suppress(DraftmarkError):  # The copy ends at a damaged entry.
+        for index in range(checkpoint.log_index + 1, log.last_index + 1):
+            yield from decode_entry(payload) if (payload := log.get_payload(index).read()) else ()
 
 
 def _replay_log(wal_records: list[WalRecord]) -> ReplicaLog:
@@ -171,11 +176,12 @@ def _is_superseded(directory: ReplicaDirectory, wal_records: list[WalRecord], re
     return has_older_entries
 
 
-def _salvage_store(directory: ReplicaDirectory, shard_id: int) -> None:
+def _salvage_store(directory: ReplicaDirectory, wal_records: list[WalRecord], shard_id: int) -> None:
     """The source of an override loses only its damaged files, unless the manifest is one of them."""
     try:
         if directory.store_path.exists():
-            remove_damaged_files(directory.store_path, shard_id, directory.quarantine_path)
+            commands = _read_later_commands(wal_records, _read_checkpoint_position(directory, shard_id))
+            remove_damaged_files(directory.store_path, shard_id, directory.quarantine_path, commands)
     except DraftmarkError as error:
         if error.code != ErrorCode.CORRUPT_DATA or isinstance(error, DamagedFileError):
             raise

@@ -56,6 +56,7 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
         await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))
         late_ids = set(map(get_keyed_table_id, request.uncounted_ticks))
+        late_ids.update(host.get_store(request.shard_id).list_unresolved_tables(request.after_tick))  # Or dropped.
         await resolver.resolve_ticks(request.shard_id, request.tick, request.lookup_timeout_s, late_ids)
         await host.get_store(request.shard_id).prefetch_row_counts(request.after_tick, request.tick)
         store = host.get_store(request.shard_id)

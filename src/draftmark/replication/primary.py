@@ -49,7 +49,7 @@ class Primary:
         """Raise unless this replica and a write quorum have space for rows. The rest is left to ticks and deletions."""
         state, followers = self._state, self._followers
         low_ids = [key for key in state.electorate if followers.get(key, state).has_low_space]
-        others = [key for key, each in followers.items() if each.is_responsive and key not in low_ids]
+        others = [key for key, each in followers.items() if each.can_take_entries and key not in low_ids]
         if state.has_low_space or (low_ids and not has_write_quorum(state.electorate, [state.node_id, *others])):
             raise DraftmarkError(
                 ErrorCode.OVERLOADED,

@@ -47,6 +47,10 @@ class FollowerProgress:
         return self._state.now_s - self.heard_at_s <= settings.RESPONSE_TIMEOUT_S
 
     @property
+    def can_take_entries(self) -> bool:
+        return self.is_responsive and not self._needs_snapshot
+
+    @property
     def is_caught_up(self) -> bool:
         return self._is_usable and self.is_responsive and self._lag.lag_s <= settings.MAX_LAG_S and not self._is_probing
 

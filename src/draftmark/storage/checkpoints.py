@@ -3,18 +3,20 @@
 import logging
 import struct
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property, partial
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
 
+from draftmark.catalog.replaced_rows import get_keyed_table_id, is_replaced_table
 from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.batch_archive import ArchiveInfo, BatchArchive, merge_archives, write_archive
-from draftmark.storage.commands import AddTombstone
+from draftmark.storage.commands import AddTombstone, Command
 from draftmark.storage.compaction import (
     COMPACTION_LOCK,
     FULL_SEGMENT_BYTES,
@@ -102,8 +104,13 @@ def open_checkpoint(directory: Path, shard_id: int, created_tick: int) -> Checkp
     return checkpoint
 
 
-def remove_damaged_files(directory: Path, shard_id: int, quarantine_directory: Path) -> None:
-    """Verify every file, and move the damaged ones out of the checkpoint. A read error is raised instead."""
+def remove_damaged_files(
+    directory: Path, shard_id: int, quarantine_directory: Path, later_commands: Iterable[Command] = ()
+) -> None:
+    """Verify every file, and move the damaged ones out of the checkpoint. A read error is raised instead.
+
+    `later_commands` are those in the log after the checkpoint.
+    """
     manifest = read_manifest(directory / MANIFEST_NAME, shard_id)
 
     def verify_or_move(info: FileInfo) -> bool:
@@ -119,7 +126,8 @@ def remove_damaged_files(directory: Path, shard_id: int, quarantine_directory: P
             return False
         return True
 
-    tables = []
+    tables: dict[str, TableInfo] = {}
+    losses: list[tuple[str, int, int]] = []
     for table in manifest.tables:
         segments, lost_ticks = [], []
         for segment in table.segments:
@@ -127,17 +135,54 @@ def remove_damaged_files(directory: Path, shard_id: int, quarantine_directory: P
                 segments.append(segment)
             else:
                 lost_ticks += [tick for tick, _ in struct.iter_unpack("<qq", segment.tick_counts)]
-        if segments:
-            tables.append(TableInfo(table.schema, segments))
+        tables[table.schema.table_id] = TableInfo(table.schema, segments)
         if lost_ticks:
-            manifest.state.lost_segments += ((table.schema.table_id, min(lost_ticks), max(lost_ticks)),)
+            losses.append((table.schema.table_id, min(lost_ticks), max(lost_ticks)))
+    last_state = manifest.state.copy_state()
+    for command in later_commands if losses else ():
+        last_state.apply_command(command, lambda *_: None)
+    manifest.state.lost_segments += tuple(
+        loss for loss in losses if not _reopen_lost_copies(directory, manifest, last_state, tables, *loss[:2])
+    )
     archives = [archive for archive in manifest.archives if verify_or_move(archive.file)]
     if len(archives) < len(manifest.archives):
         manifest.state.lost_segments += ((LOST_RECORDS_ID, 1, manifest.state.open_tick),)
     key_archives = [archive for archive in manifest.key_archives if verify_or_move(archive.file)]
     if len(key_archives) < len(manifest.key_archives):
         manifest.state.lost_segments += ((LOST_KEYS_ID, 1, manifest.state.open_tick),)
-    replace_manifest(directory, Manifest(shard_id, manifest.index, manifest.state, tables, archives, key_archives))
+    remaining = [table for table in tables.values() if table.segments]
+    replace_manifest(directory, Manifest(shard_id, manifest.index, manifest.state, remaining, archives, key_archives))
+
+
+def _reopen_lost_copies(
+    directory: Path, manifest: Manifest, state: ShardState, tables: dict[str, TableInfo], table_id: str, first_tick: int
+) -> bool:
+    """Let the primary find a replaced table's rows from `first_tick` on again. Return False if it cannot.
+
+    A row whose copy is lost would return if the row that replaced it has been purged, or has expired first. `state` is
+    that at the end of the log.
+    """
+    keyed_id = get_keyed_table_id(table_id)
+    if not is_replaced_table(table_id) or keyed_id not in state.keyed_tables or keyed_id not in tables:
+        return False
+    keyed, key = state.keyed_tables[keyed_id], tables[keyed_id].schema.primary_key
+    has_expired_rows = keyed.retained_tick or keyed_id in (*state.dropped_ticks, *state.deferred_drop_ticks)
+    has_purged_rows = state.purged_counts.get(keyed_id, 0) > state.truncations.get(keyed_id, (0, 0))[0]
+    if has_purged_rows or (has_expired_rows and key and key.version_column):
+        return False
+    segments = (Segment(DataFile(directory, info.file), info) for info in tables[keyed_id].segments)
+    ticks = {tick for segment in segments for tick in segment.read_tick_counts()[0].tolist() if tick >= first_tick}
+    # Copies are stored in the order of their ticks. With a lower count, the log's later ones no longer apply.
+    listed = next(table.segments for table in manifest.tables if table.schema.table_id == table_id)
+    kept = list(takewhile(tables[table_id].segments.__contains__, listed))
+    tables[table_id] = TableInfo(tables[table_id].schema, kept)
+    keyed = manifest.state.keyed_tables[keyed_id]
+    manifest.state.keyed_tables[keyed_id] = msgspec.structs.replace(
+        keyed,
+        unresolved_ticks=tuple(sorted({*ticks, *keyed.unresolved_ticks})),
+        replaced_row_count=keyed.replaced_row_count - 1,
+    )
+    return True
 
 
 def install_checkpoint(directory: Path, staging_directory: Path, shard_id: int) -> Checkpoint:
