@@ -11,6 +11,7 @@ from draftmark.controller.publisher import Publisher
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view, encode_view
 from draftmark.coordinator import copies
 from draftmark.coordinator.copies import COPY_VIEW
+from draftmark.coordinator.records import CATALOG_VERSION_KEY
 from draftmark.coordinator.witnesses import READ_WITNESS, WITNESS_LEASE_S
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import catalog
@@ -48,6 +49,7 @@ async def start_gateway(cluster):
 
 def block_confirmations(monkeypatch, views):
     monkeypatch.setattr(views.witnesses, "confirm_through_nodes", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(views.witnesses, "_observe_announcement", lambda _: None)
 
 
 async def read_record(cluster):
@@ -109,7 +111,7 @@ def test_gateway_that_is_cut_from_a_live_quorum_never_serves_a_replaced_view(tmp
         coordinator.is_cut = True
         await has_lease(views)
         await cluster.views.acquire_current_view(TIMEOUT_S)
-        assert not views.witnesses.has_lease()
+        assert not await has_lease(views)
         with pytest.raises(DraftmarkError, match="majority of the coordinator"):
             await views.acquire_view(0, TIMEOUT_S)
 
@@ -151,12 +153,11 @@ def test_view_is_not_copied_after_an_outage_that_began_after_its_tick(tmp_path, 
         has_failed_read, read_entry = asyncio.Event(), cluster.coordinator.read_entry
 
         async def fail_read(key):
-            if key != VIEW_KEY:
+            if key != CATALOG_VERSION_KEY:
                 return await read_entry(key)
             has_failed_read.set()
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "no quorum")
 
-        monkeypatch.setattr("draftmark.controller.publisher._MAX_CONTACT_AGE_S", -1)
         monkeypatch.setattr(cluster.coordinator, "read_entry", fail_read)
         await asyncio.wait_for(has_failed_read.wait(), TIMEOUT_S)
         await wait_until(lambda: has_lease(cluster.views))
@@ -196,9 +197,9 @@ def test_witnesses_extend_the_catalog_only_for_reads_until_a_change_or_the_time_
         await reader.ensure_lease(TIMEOUT_S, is_read=True)
 
         await change_catalog(writer, DropUser("ann"), TIMEOUT_S)
-        assert "ann" in reader.users and not reader.has_read_lease()
-        await wait_until(lambda: has_lease(views))
-        assert not reader.has_read_lease()
+        assert not ("ann" in reader.users and reader.has_read_lease())
+        await reader.ensure_lease(TIMEOUT_S, is_read=True)
+        assert "ann" not in reader.users and not reader.has_lease()
         await cancel_tasks([renewals])
 
     run_scenario(tmp_path, scenario)

@@ -11,6 +11,7 @@ import msgspec
 from draftmark.catalog.replaced_rows import list_stored_schemas
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import Signal, cancel_tasks, gather_or_cancel
+from draftmark.controller.announcer import ViewAnnouncer
 from draftmark.controller.cadence import Cadence, GatewayTracker
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock, TickGap
 from draftmark.controller.deletions import deliver_tombstones
@@ -42,6 +43,7 @@ from draftmark.controller.view import (
     decode_view,
     encode_view,
 )
+from draftmark.coordinator.base import VersionedValue
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
 from draftmark.coordinator.records import CATALOG_VERSION_KEY, TICK_KEY, decode_record, encode_record, get_table_key
@@ -59,8 +61,6 @@ PREFETCH_TIMEOUT_S = 2.0
 MAX_PREFETCH_TIMEOUT_S = 6.0  # While `GatewayTracker.is_advancing`.
 _RETRY_DELAY_S = 0.25
 _MAX_ISSUE_DURATION_S = 2.0
-# With the coordinator, before a view is copied. One that is copied but not published ends the witnesses' leases.
-_MAX_CONTACT_AGE_S = 0.03
 # Rebuilding the manifest needs every shard, so the three nodes of one shard must not hold all its copies.
 _MANIFEST_COPY_COUNT = 4
 
@@ -85,6 +85,7 @@ class Publisher:
         self._collector = DeltaCollector(context, self._updater.delta_schedulers, shard_client)
         self._reclaimer = RowReclaimer(context, shard_client)
         self._records = TableRecords(term)
+        self._announcer = ViewAnnouncer(context, term)
         self._auditor = FileAuditor(context, distributor, liveness)
         self._demand_changed = Signal()
         self._staging_changed = Signal()
@@ -124,6 +125,7 @@ class Publisher:
                 [
                     self._advance_ticks(),
                     self._publish_views(),
+                    self._announcer.run_announcements(),
                     self._auditor.run_audits(self._list_files),
                     self._reclaimer.run(
                         lambda: (self._published_tick, self._published[0] if self._published else ViewManifest())
@@ -201,14 +203,15 @@ class Publisher:
     async def _write_view_record(self, record: ViewRecord) -> None:
         """Add the witnesses. New ones may lack changes of the catalog, so the record then states the last of those."""
         previous, witness_ids, expected = self._view_record, self._context.copies.list_holders(), {}
-        if previous and previous.witness_ids == witness_ids:
-            revision = previous.catalog_revision
+        if previous and (record.needs_announcement or previous.witness_ids == witness_ids):
+            witness_ids, revision = previous.witness_ids, previous.catalog_revision
         else:
             entry = await self._context.coordinator.read_entry(CATALOG_VERSION_KEY)
             revision = expected[CATALOG_VERSION_KEY] = entry.revision if entry else 0
         record = msgspec.structs.replace(record, witness_ids=witness_ids, catalog_revision=revision)
-        await self._write_key(VIEW_KEY, encode_view(record), {}, expected)
+        await self._write_key(VIEW_KEY, value := encode_view(record), {}, expected)
         self._view_record = record
+        self._announcer.record_publication(record, VersionedValue(value, self._revisions[VIEW_KEY]))
 
     async def _accept_manifest(self, content: bytes) -> Empty:
         if not self._tick and compute_digest(content) == self._loading_digest:
@@ -405,9 +408,8 @@ class Publisher:
             await self._read_view_record()
         if self._view_record is None:
             await self._require_awaited_shards(manifest)
-        if time.monotonic() - self._issued_at_s > _MAX_CONTACT_AGE_S:
-            await self._context.coordinator.read_entry(VIEW_KEY)
-        record = ViewRecord(tick, staged[1])
+        await self._announcer.copy_catalog(self._view_record)
+        record = ViewRecord(tick, staged[1], needs_announcement=self._announcer.needs_announcement(self._view_record))
         await self._copy_view(encode_view(record), tick, manifest)
         self._copied = staged
         await self._write_view_record(record)

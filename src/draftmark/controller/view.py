@@ -411,6 +411,7 @@ class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     manifest: FileReference
     witness_ids: tuple[str, ...] = ()  # Of nodes; see coordinator/witnesses.py.
     catalog_revision: int = 0  # Of CATALOG_VERSION_KEY, when these nodes became the witnesses.
+    needs_announcement: bool = False  # A witness must know that it is published before a gateway serves it.
 
 
 def join_ranges(models: Sequence[ModelRecord]) -> RowRange:

@@ -38,10 +38,11 @@ LAST_REGISTRATION_KEY = "last_registration"  # Every node's start rewrites it, w
 HEARTBEAT_KEY = "controller_heartbeat"  # The node id of the controller; see controller/election.py.
 TICK_KEY = "tick"  # The last issued tick, an int; absent before the first.
 VIEW_KEY = "view"  # See controller/view.py.
+ANNOUNCED_TICK_KEY = "announced_tick"  # Of a view that a witness knows to be published, an int. See witnesses.py.
 UNCOPIED_KEYS_KEY = "uncopied_keys"  # The id of the next shard of node/key_migration.py, until that ends.
 AUDIT_BUDGET_KEY = "audit_budget"  # See gateway/audit_budget.py.
 # A rebuilt coordinator does not need the last value of these, so gateways do not wait for the nodes to copy them.
-VOLATILE_KEYS = frozenset({TICK_KEY, VIEW_KEY, AUDIT_BUDGET_KEY})
+VOLATILE_KEYS = frozenset({TICK_KEY, VIEW_KEY, ANNOUNCED_TICK_KEY, AUDIT_BUDGET_KEY})
 
 
 class ClusterSettings(msgspec.Struct, frozen=True):

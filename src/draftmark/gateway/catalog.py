@@ -6,7 +6,7 @@ then no gateway uses an older copy. Renewals do not involve the coordinator's le
 query.
 
 Without a majority, the view's witnesses renew a lease for estimates, since a change reaches their copies before its
-wait begins. That ends MAX_OUTAGE_S after the last majority read.
+wait begins. A gateway that lacks the change loads it from there. That ends MAX_OUTAGE_S after the last majority read.
 
 CREATE TABLE invalidates no copy, because a gateway renews its lease before it reports an unknown table. It still waits
 for the last change that did, which may have freed the name. The value of VERSION_KEY starts with that change's id.
@@ -25,6 +25,7 @@ from functools import partial
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.fair_share import FairExecutor
 from draftmark.concurrency.query_budget import QueryBudget
+from draftmark.concurrency.tasks import cancel_tasks
 from draftmark.coordinator import records
 from draftmark.coordinator.base import Coordinator, Snapshot, VersionedValue
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
@@ -35,6 +36,7 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, create_decoy_credentials
 from draftmark.gateway.witness_reader import WitnessReader
+from draftmark.process.formats import get_active_formats
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.parsing.tokens import MAX_SQL_LENGTH
 from draftmark.sql.views import Relations, ViewDefinition
@@ -75,6 +77,7 @@ class Catalog:
         self._change_ids: set[bytes] = set()  # Those that the last majority read showed.
         self._lease_expiry_time = 0.0  # When every lease from before those changes has expired, by time.monotonic().
         self._renewal: asyncio.Task[None] | None = None
+        self._witness_load_lock = asyncio.Lock()
         self._verified_tokens = {_hash_token(admin_token): self._admin}
         self._verifications: dict[tuple[bytes, UserRecord | None], asyncio.Task[bool]] = {}
         self._pending_origins: set[tuple[str, str]] = set()  # The user name and client host of each prioritized check.
@@ -84,13 +87,32 @@ class Catalog:
         self.users: dict[str, UserRecord] = {}
 
     async def run_renewals(self) -> None:
-        while True:
-            start_time = time.monotonic()
-            if not self._is_validated_within(_RENEWAL_INTERVAL_S / 2):
-                await self._join_renewal()
-                if self._witnesses and not self._is_validated_within(LEASE_S / 2):
-                    self._witnesses.start_renewal()
-            await asyncio.sleep(start_time + _RENEWAL_INTERVAL_S - time.monotonic())
+        witness_renewal: asyncio.Task[bool] | None = None
+        try:
+            while True:
+                start_time = time.monotonic()
+                if not self._is_validated_within(_RENEWAL_INTERVAL_S / 2):
+                    await self._join_renewal()
+                if self._witnesses:
+                    self._witnesses.is_preferred = self._needs_witnesses()
+                    if self._witnesses.is_preferred and (witness_renewal is None or witness_renewal.done()):
+                        witness_renewal = asyncio.create_task(self._renew_through_witnesses())
+                await asyncio.sleep(start_time + _RENEWAL_INTERVAL_S - time.monotonic())
+        finally:
+            await cancel_tasks([witness_renewal] if witness_renewal else [])
+
+    def _needs_witnesses(self) -> bool:
+        return not self._is_validated_within(LEASE_S / 2) and self._is_validated_within(MAX_OUTAGE_S)
+
+    async def _renew_through_witnesses(self) -> bool:
+        """Return whether the copy holds every change that returned before this call."""
+        if (witnesses := self._witnesses) is None or not await witnesses.confirm_view():
+            return False
+        revision = witnesses.catalog_revision
+        async with self._witness_load_lock:
+            with suppress(DraftmarkError):
+                await self._load_catalog(revision, witnesses.read_prefixes)
+        return revision <= self._revision
 
     def has_lease(self) -> bool:
         return self._is_validated_within(LEASE_S)
@@ -116,15 +138,17 @@ class Catalog:
         if not has_lease():
             await self._renew_until(has_lease, timeout_s)
 
-    async def refresh(self, timeout_s: float) -> None:
-        """Return once the copy holds every change that returned before this call."""
-        await self._renew_until(lambda: False, timeout_s)
+    async def refresh(self, timeout_s: float, is_read: bool = False) -> None:
+        """Return once the copy holds every change that returned before this call. `is_read` accepts the witnesses."""
+        await self._renew_until(lambda: False, timeout_s, is_read)
 
-    async def _renew_until(self, is_sufficient: Callable[[], bool], timeout_s: float) -> None:
+    async def _renew_until(self, is_sufficient: Callable[[], bool], timeout_s: float, is_read: bool = False) -> None:
         start_time = time.monotonic()
         try:
             async with asyncio.timeout(timeout_s):
                 while self._validated_at < start_time and not is_sufficient():
+                    if is_read and self._needs_witnesses() and await self._renew_through_witnesses():
+                        return
                     await self._join_renewal()
         except TimeoutError:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the gateway cannot reach the coordinator") from None
@@ -149,7 +173,8 @@ class Catalog:
     async def confirm_tables(self, schemas: Sequence[TableSchema], view: ServedView, timeout_s: float) -> None:
         """Raise UNKNOWN_TABLE if `view`, or an earlier one, lacks one of the tables because it was dropped."""
         if not all(map(view.has_table, schemas)):
-            await self.refresh(timeout_s)
+            # From cluster version 4, a witness has each drop before a view reflects it. See controller/announcer.py.
+            await self.refresh(timeout_s, is_read=get_active_formats().messages >= 2)
             for schema in schemas:
                 self.get_current_schema(schema)
 
@@ -287,14 +312,20 @@ class Catalog:
             logger.debug("catalog lease not renewed: %s", error)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
-    async def _load_catalog(self, revision: int) -> None:
+    async def _read_prefixes(self, prefixes: list[str], min_revision: int) -> list[Snapshot]:
+        read_prefix = self._coordinator.read_recent_prefix
+        return await asyncio.gather(*(read_prefix(each, min_revision, self._snapshots[each]) for each in prefixes))
+
+    async def _load_catalog(
+        self, revision: int, read_prefixes: Callable[[list[str], int], Awaitable[list[Snapshot]]] | None = None
+    ) -> None:
         """Load records that are at least as new as `revision`, which is that of VERSION_KEY."""
         if revision <= self._revision:
             return
         snapshots = self._snapshots  # A lagging member must not take their records back.
         min_revision = max(revision, *(snapshot.revision for snapshot in snapshots.values()))
-        table_entries, view_entries, user_entries = await asyncio.gather(
-            *(self._coordinator.read_recent_prefix(prefix, min_revision, snapshots[prefix]) for prefix in snapshots)
+        table_entries, view_entries, user_entries = await (read_prefixes or self._read_prefixes)(
+            list(snapshots), min_revision
         )
         if revision <= self._revision:
             return

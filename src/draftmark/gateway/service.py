@@ -204,12 +204,12 @@ class GatewayService:
         return await self._authenticator.refresh_user(user)
 
     async def list_tables(self, user: User) -> list[TableSchema]:
-        await self._catalog.refresh(_CATALOG_TIMEOUT_S)
-        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
+        await self._catalog.refresh(_CATALOG_TIMEOUT_S, is_read=True)
+        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S, is_read=True)
         return [schema.to_public() for schema in self._catalog.tables.values() if can_see_table(user, schema.table_id)]
 
     async def list_views(self, user: User) -> list[ViewDefinition]:
-        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
+        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S, is_read=True)
         return list_readable_views(self._catalog.relations, user)
 
     async def get_table(self, name: str, user: User, privilege: Privilege | None = None) -> TableSchema:
@@ -570,7 +570,7 @@ class GatewayService:
     ) -> ResolvedSelect:
         user, names = await self._authorize_user(user, "restricted", timeout_s, is_read), select.query.table_names
         if not all(map(self._catalog.relations.__contains__, names)):  # Creating one invalidates no copy.
-            await self._catalog.refresh(timeout_s)
+            await self._catalog.refresh(timeout_s, is_read)
         relations = self._catalog.relations
         if text_length := measure_view_texts(relations, names):
             return await run_sql_work(partial(resolve_select, relations, select, user), text_length)

@@ -38,6 +38,7 @@ logger = logging.getLogger(__name__)
 START_TIMEOUT_S = 10.0
 MIN_COORDINATOR_TIMEOUT_S = 1.0  # For the reads that every answer needs, whatever its timeout_ms.
 _TABLE_LOAD_TIMEOUT_S = 0.1  # A published view is then served, and only the queries of its unloaded tables wait.
+_ANNOUNCED_LOAD_TIMEOUT_S = 0.5  # For a view that the witnesses have revealed, beyond the query's timeout.
 _MAX_VIEW_INTERVAL_S = 2.5  # While acknowledged rows are unpublished. Ticks are then at most 2 s apart.
 _TICK_READ_INTERVAL_S = 1.0
 _CLEANUP_INTERVAL_S = 5.0
@@ -70,12 +71,14 @@ class ViewCache:
         self._context = context
         self._models = ModelCache(context, self._handle_table_load)
         self._floor = FloorReader(context.coordinator, self._observe_entry, shared_read or SharedRead())
-        self.witnesses = WitnessReader(context)
+        self.witnesses = WitnessReader(context, self._observe_announcement)
         self._freshness = FreshnessTracker()
         self.issued_tick = 0  # As of the last read.
         self._link = ControllerLink(context, self._create_report, self._handle_response)
         self.workload = WorkloadReporter(context, lambda: self.latest_rows)
-        self._published: tuple[ViewRecord, int] | None = None  # The newest record seen, and its revision.
+        self._published: tuple[ViewRecord, VersionedValue] | None = None  # The newest record seen, and its entry.
+        self._announced: tuple[ViewRecord, VersionedValue] | None = None  # The newest that a witness has shown.
+        self._confirmation: asyncio.Task[None] | None = None
         self._staged: FileReference | None = None
         self._attempted_digest = ""  # Prefetching a staged manifest is attempted once.
         self._prefetched: deque[LoadedManifest] = deque(maxlen=3)  # Oldest first; all are newer than `_loaded`.
@@ -117,13 +120,19 @@ class ViewCache:
         started_at_s = time.monotonic()
         floor_timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
         try:
-            floor_tick = await self._read_floor(floor_timeout_s, is_estimate=bool(table_id))
-            while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
-                async with asyncio.timeout(started_at_s + floor_timeout_s - time.monotonic()):
-                    await self._view_changed.wait()
-        except TimeoutError:
-            message = f"this gateway could not load the published watermark within {floor_timeout_s:.3g} s"
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+            if not (self.witnesses.is_preferred and self.witnesses.has_lease() and await self._ask_witnesses()):
+                floor_tick = await self._floor.read_floor(floor_timeout_s, is_estimate=bool(table_id))
+                while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
+                    if self.witnesses.is_preferred and await self._ask_witnesses():
+                        break  # The outage began before a majority had shown the floor's view.
+                    async with asyncio.timeout(started_at_s + floor_timeout_s - time.monotonic()):
+                        await self._view_changed.wait(MIN_COORDINATOR_TIMEOUT_S)
+        except (DraftmarkError, TimeoutError) as error:
+            if not await self._ask_witnesses():
+                message = f"this gateway could not load the published watermark within {floor_timeout_s:.3g} s"
+                raise (
+                    error if isinstance(error, DraftmarkError) else DraftmarkError(ErrorCode.UNAVAILABLE, message)
+                ) from None
         if self._tick < min_tick:
             with self._register_demand(_Demand(min_tick)):
                 if not await self._wait_until(
@@ -147,22 +156,48 @@ class ViewCache:
                 view = self.latest_view
         return view.label_table(table_id)
 
-    async def _read_floor(self, timeout_s: float, is_estimate: bool) -> int:
-        if self.witnesses.has_lease() and await self.witnesses.confirm_view():
-            return self._tick
-        try:
-            return await self._floor.read_floor(timeout_s, is_estimate)
-        except (DraftmarkError, TimeoutError):
-            if not await self.witnesses.confirm_view():
-                raise
-            return self._tick
+    async def _ask_witnesses(self) -> bool:
+        """Return whether they show that no gateway had served a view after `_tick` before this call."""
+        deadline_s = math.inf
+        while True:
+            tick = self._tick
+            if await self.witnesses.confirm_view():
+                return True
+            deadline_s = min(deadline_s, time.monotonic() + _ANNOUNCED_LOAD_TIMEOUT_S)
+            await self._wait_until(lambda: self._tick >= self._get_announced_tick(), deadline_s - time.monotonic())
+            if self._tick == tick or time.monotonic() >= deadline_s:
+                return False
 
-    async def _confirm_view(self, tick: int, revision: int) -> None:
-        if self._floor.tracker.confirmed_tick < tick:
-            await wait_for_first_success(
-                [self._floor.confirm_view(revision), self.witnesses.confirm_through_nodes(revision)]
-            )
-            self._floor.tracker.record_majority([tick])
+    def _get_announced_tick(self) -> int:
+        return self._announced[0].tick if self._announced else 0
+
+    async def _confirm_view(self, record: ViewRecord, entry: VersionedValue) -> bool:
+        """Return True once no read of a majority or of the witnesses can show only views before `record`.
+
+        Return False if a witness reveals an announced view meanwhile, which is loaded first.
+        """
+
+        async def confirm_and_announce() -> None:
+            if self._floor.tracker.confirmed_tick < record.tick:
+                await wait_for_first_success(
+                    [self._floor.confirm_view(entry.revision), self.witnesses.confirm_through_nodes(entry.revision)]
+                )
+            if record.needs_announcement:
+                await self.witnesses.announce_view(record, entry)
+
+        if self._tick < self._get_announced_tick() < record.tick:
+            return False
+        if self._get_announced_tick() < record.tick:
+            self._confirmation = asyncio.create_task(confirm_and_announce())
+            try:
+                await asyncio.wait([self._confirmation])
+            finally:
+                await cancel_tasks([self._confirmation])
+            if self._confirmation.cancelled():
+                return False
+            self._confirmation.result()
+        self._floor.tracker.record_majority([record.tick])
+        return True
 
     async def acquire_current_view(self, timeout_s: float) -> ServedView:
         """Return a view that reflects every row acknowledged and every catalog change committed before this call."""
@@ -323,9 +358,17 @@ class ViewCache:
             self._link.send_report()
 
     def _observe_entry(self, entry: VersionedValue) -> None:
-        if self._published is None or entry.revision > self._published[1]:
-            self._published = (decode_view(entry.value, ViewRecord), entry.revision)
+        if self._published is None or entry.revision > self._published[1].revision:
+            self._published = (decode_view(entry.value, ViewRecord), entry)
             self._has_work.set()
+
+    def _observe_announcement(self, entry: VersionedValue) -> None:
+        if (record := decode_view(entry.value, ViewRecord)).tick > max(self._tick, self._get_announced_tick()):
+            self._announced = (record, entry)
+            self._observe_entry(entry)
+            self._has_work.set()
+            if self._confirmation is not None:  # Without the coordinator, it would last until its timeout.
+                self._confirmation.cancel()
 
     def _list_manifests(self) -> list[LoadedManifest]:
         return [self._loaded, *self._prefetched] if self._loaded else list(self._prefetched)
@@ -348,12 +391,14 @@ class ViewCache:
                 self._has_work.set()
 
     async def _load_next_view(self) -> None:
-        if self._published is not None and self._published[0].tick > self._tick:
-            record, revision = self._published
+        published = self._announced if self._get_announced_tick() > self._tick else self._published
+        if published is not None and published[0].tick > self._tick:
+            record, entry = published
             loaded = await self._load_manifest(record.manifest)
             timeout_s = _TABLE_LOAD_TIMEOUT_S if self._loaded else math.inf
             await self._wait_until(lambda: not loaded.loading_table_ids, timeout_s)
-            await self._confirm_view(record.tick, revision)
+            if not await self._confirm_view(record, entry):
+                return
             for replaced in itertools.takewhile(lambda other: other is not loaded, self._list_manifests()):
                 replaced.is_released = True
             self._tick, self._loaded, self.witnesses.view = record.tick, loaded, record

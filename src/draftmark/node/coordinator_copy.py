@@ -39,7 +39,16 @@ from draftmark.coordinator.records import (
     get_shard_key,
 )
 from draftmark.coordinator.topology import Topology
-from draftmark.coordinator.witnesses import CONFIRM_VIEW, READ_WITNESS, WITNESS_LEASE_S, WitnessState, is_retired
+from draftmark.coordinator.witnesses import (
+    ANNOUNCE_VIEW,
+    CONFIRM_VIEW,
+    READ_ANNOUNCED_VIEW,
+    READ_COPY,
+    READ_WITNESS,
+    WITNESS_LEASE_S,
+    WitnessState,
+    is_retired,
+)
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.registration import is_directory_current
@@ -154,6 +163,15 @@ class _CopyService:
     def get_revision(self, key: str) -> int:
         return self._snapshot.get(key, ABSENT_ENTRY).revision
 
+    async def read_copy(self, request: tuple[bytes, int, list[str]]) -> tuple[int, list[dict[str, VersionedValue]]]:
+        (incarnation, min_revision, prefixes), snapshot = request, self._snapshot
+        require_incarnation(self._coordinator, incarnation)
+        if snapshot.revision < min_revision:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node's copy has not reached revision {min_revision}")
+        return snapshot.revision, [
+            {key: entry for key, entry in snapshot.items() if key.startswith(prefix)} for prefix in prefixes
+        ]
+
     async def wait_for_failure(self) -> None:
         await asyncio.shield(self.task)
 
@@ -235,7 +253,8 @@ class _ViewFile:
 
     def __init__(self, context: ProcessContext, incarnation: bytes, issued_tick: int) -> None:
         """An earlier process of this node may have stored any view up to `issued_tick`, and granted a lease."""
-        self._issued_tick = issued_tick
+        self._max_served_tick = issued_tick  # An upper bound, among the views that this witness must know.
+        self._announced = ABSENT_ENTRY
         self._lease_expiry_s = time.monotonic() + _LEASE_WAIT_S if issued_tick else 0.0
         self._context = context
         self._incarnation = incarnation
@@ -246,8 +265,11 @@ class _ViewFile:
     async def store_view(self, request: tuple[bytes, bytes]) -> Empty:
         incarnation, view = request
         require_incarnation(self._context.coordinator, incarnation)
-        tick = decode_view(view, ViewRecord).tick
-        self._newest, lease_expiry_s = max(self._newest, (tick, view)), self._lease_expiry_s
+        record = decode_view(view, ViewRecord)
+        tick, lease_expiry_s = record.tick, 0.0
+        self._newest = max(self._newest, (tick, view))
+        if not record.needs_announcement:
+            self._max_served_tick, lease_expiry_s = max(self._max_served_tick, tick), self._lease_expiry_s
         async with self._lock:
             if self._stored_tick < tick:
                 tick, view = self._newest
@@ -257,11 +279,25 @@ class _ViewFile:
         await asyncio.sleep(lease_expiry_s - time.monotonic())
         return Empty()
 
+    async def record_announcement(self, request: tuple[bytes, str, VersionedValue]) -> Empty:
+        incarnation, node_id, entry = request
+        require_incarnation(self._context.coordinator, incarnation)
+        if node_id != self._context.process_name:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{self._context.process_name} has the address of {node_id}")
+        if entry.revision > self._announced.revision:
+            self._max_served_tick = max(self._max_served_tick, decode_view(entry.value, ViewRecord).tick)
+            self._announced = entry
+        return Empty()
+
+    async def read_announced_view(self, incarnation: bytes) -> VersionedValue:
+        require_incarnation(self._context.coordinator, incarnation)
+        return self._announced
+
     def grant_lease(self, tick: int) -> int:
-        """Return the newest tick. If that is not after `tick`, delay the acknowledgement of every later view."""
-        if (newest_tick := max(self._newest[0], self._issued_tick)) <= tick:
+        """Return the newest tick that may have been served. If that is not after `tick`, start a lease."""
+        if self._max_served_tick <= tick:
             self._lease_expiry_s = time.monotonic() + _LEASE_WAIT_S
-        return newest_tick
+        return self._max_served_tick
 
 
 async def store_node_records(context: ProcessContext) -> None:
@@ -337,6 +373,9 @@ async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterato
 
     context.rpc_server.register(READ_WITNESS, read_witness)
     context.rpc_server.register(CONFIRM_VIEW, confirm_view)
+    context.rpc_server.register(ANNOUNCE_VIEW, view_file.record_announcement)
+    context.rpc_server.register(READ_ANNOUNCED_VIEW, view_file.read_announced_view)
+    context.rpc_server.register(READ_COPY, service.read_copy)
     context.rpc_server.register(UPDATE_COPY, service.update_copy)
     context.rpc_server.register(COPY_VIEW, view_file.store_view)
     try:
@@ -346,4 +385,7 @@ async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterato
         context.rpc_server.unregister(COPY_VIEW)
         context.rpc_server.unregister(READ_WITNESS)
         context.rpc_server.unregister(CONFIRM_VIEW)
+        context.rpc_server.unregister(ANNOUNCE_VIEW)
+        context.rpc_server.unregister(READ_ANNOUNCED_VIEW)
+        context.rpc_server.unregister(READ_COPY)
         await cancel_tasks([service.task])
