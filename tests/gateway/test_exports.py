@@ -117,8 +117,8 @@ def test_stream_keeps_its_watermark_and_survives_a_lost_cursor(cluster, session,
     monkeypatch.setattr(exports, "PAGE_BYTES", 1000)
     table, read_cursor, attempts = create_rows(session), exports._Export._read_cursor, []
 
-    async def fail_every_other_cursor(export, request):
-        result = await read_cursor(export, request)
+    async def fail_every_other_cursor(export, request, cost):
+        result = await read_cursor(export, request, cost)
         attempts.append((request.shard_id, request.after_tick))
         if attempts.count(attempts[-1]) == 1:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "the node failed before its last page")
