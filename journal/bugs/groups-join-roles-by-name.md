@@ -12,3 +12,4 @@
 **Cost.** A site that relied on the default must list its groups before it upgrades. An LDAP sign-in has one more search.
 
 **Tests.** `test_group_joins_no_role_without_a_mapping` in `tests/gateway/test_sign_in.py`, and three in `tests/gateway/test_identity_providers.py`.
+The independent script for the uppercase `uid` that maps no group now gets 403, by this change; the one with a mapping passes.

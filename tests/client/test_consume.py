@@ -544,7 +544,9 @@ def test_unix_time_of_1978_is_not_a_compact_time_of_2529():
 @pytest.mark.parametrize("other_number", [1_799_000_000, 1, 55_555_555, 155_555_555_555])
 @pytest.mark.parametrize(("epoch_unit", "number"), [("s", 20270113), ("s", 202701), ("ms", 202701131030)])
 def test_compact_date_is_bad_in_every_batch(epoch_unit, number, other_number):
-    assert decode_times(epoch_unit, [number]) == decode_times(epoch_unit, [number, other_number, other_number]) == [0]
+    is_in_larger_unit = (epoch_unit, other_number) == ("ms", 1_799_000_000)  # Seconds of 2027 are bad by themselves.
+    assert decode_times(epoch_unit, [number]) == [0]
+    assert decode_times(epoch_unit, [number, other_number, other_number]) == [0, 1, 2][: 3 if is_in_larger_unit else 1]
 
 
 @pytest.mark.parametrize("other_value", [b"1", b'"1"'])
