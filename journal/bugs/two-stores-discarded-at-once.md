@@ -16,5 +16,4 @@ mismatches, and damage that is found at startup, are repaired as before.
 **Test.** `test_read_errors_on_two_replicas_discard_one_store_at_a_time` in `tests/replication/test_replica_host.py`. On a cluster, the same
 fault on two nodes then discarded one store, and all 10,000,000 rows were readable after the restart.
 
-**Open.** If every node misreads `replica.json` during one start, each overwrites it as damaged, and the shard waits for `recover-shard`. No
-row is deleted. No fix was attempted, and `test_misread_markers_on_every_replica_leave_the_shard_intact` is expected to fail.
+Markers that were misread during a start stayed open at first, and are [fixed now](misread-marker-is-overwritten.md).

@@ -17,7 +17,7 @@ from draftmark.coordinator.records import TICK_KEY, encode_record, get_epoch_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.node import hosted_replica, replica_host, snapshots
-from draftmark.node.data_directory import ReplicaDirectory
+from draftmark.node.data_directory import ReplicaDirectory, ReplicaMarker
 from draftmark.replication import settings
 from draftmark.replication.messages import Commit
 from draftmark.replication.override import force_recovery
@@ -460,7 +460,14 @@ async def test_read_errors_on_two_replicas_discard_one_store_at_a_time(cluster, 
     await cluster.verify_replicas()
 
 
-@pytest.mark.xfail(strict=True, reason="a marker that is misread once is overwritten as damaged")
+def test_damage_is_recorded_although_the_marker_is_misread(tmp_path, monkeypatch):
+    (directory := ReplicaDirectory(tmp_path)).write_marker(ReplicaMarker(0, is_intact=True))
+    with monkeypatch.context() as patch:
+        patch.setattr(ReplicaDirectory, "read_marker", lambda _: None)
+        directory.mark_damaged()
+    assert directory.read_marker() is None
+
+
 @with_cluster
 async def test_misread_markers_on_every_replica_leave_the_shard_intact(cluster, monkeypatch):
     await cluster.create_shard("abc")
@@ -471,6 +478,8 @@ async def test_misread_markers_on_every_replica_leave_the_shard_intact(cluster, 
         await cluster.start_nodes(*"abc")
     await cluster.stop_nodes(*"abc")
     assert all(ReplicaDirectory(cluster.directory / key / "shards/0").read_marker().is_intact for key in "abc")
+    await cluster.start_nodes(*"abc")
+    await cluster.verify_replicas()
 
 
 @with_cluster

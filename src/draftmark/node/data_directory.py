@@ -53,7 +53,10 @@ class ReplicaDirectory:
 
     def mark_damaged(self) -> None:
         marker = self.read_marker()
-        if marker is not None and marker.is_intact:
+        if marker is None and self._marker_path.exists():  # A later read may succeed.
+            self._marker_path.unlink(missing_ok=True)
+            sync_directory(self.path)
+        elif marker is not None and marker.is_intact:
             marker = msgspec.structs.replace(marker, is_intact=False)
             if marker.checksum is None:  # Its generation is unverified, so it must not gain a checksum.
                 write_file_atomically(self._marker_path, msgspec.json.encode(marker))

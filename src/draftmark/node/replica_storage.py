@@ -62,8 +62,9 @@ def open_replica_storage(
         directory.supersede_store(record.generation)
     marker = directory.read_marker()
     is_intact = bool(marker and marker.is_intact and marker.generation == record.generation)
+    keeps_marker = marker is None and not is_superseded  # It may have been misread, and be intact at the next start.
     if not directory.store_path.exists():
-        is_intact = False
+        is_intact = keeps_marker = False
         directory.write_marker(ReplicaMarker(record.generation, is_intact))
     directory.delete_staging()
     try:
@@ -76,13 +77,14 @@ def open_replica_storage(
     log, checkpoint = _replay_log(wal_records), Position.unpack(store.durable_index)
     if not log.finish_replay(checkpoint):
         logger.error("the log of shard %d does not reach back to its checkpoint", record.shard_id)
-        is_intact = False
+        is_intact = keeps_marker = False
     # The source of an override may have lost files, which earlier entries would restore on other replicas only.
     log.compact(log.find_agreement_bound(Position(record.generation - 1, checkpoint.log_index)))
     if log.last.epoch < record.generation and not (store.durable_index or is_intact or is_only_copy):
         log = ReplicaLog()
     is_intact = is_source or (is_intact and log.last_index > 0)
-    directory.write_marker(ReplicaMarker(record.generation, is_intact))
+    if not (keeps_marker and log.last_index):
+        directory.write_marker(ReplicaMarker(record.generation, is_intact))
     return ReplicaStorage(directory, store, log, is_intact)
 
 
