@@ -21,6 +21,7 @@ from draftmark.backup.index import (
     TableBackup,
     UnfinishedBatch,
     find_newest_index,
+    list_lineage_ids,
     read_index,
 )
 from draftmark.backup.retries import ReportProgress, retry_step
@@ -99,7 +100,8 @@ class BackupWriter:
         previous = await asyncio.to_thread(read_index, location, previous_name) if previous_name else None
         state = await capture_state(self._context, self._drain_time_s)
         self._drain_time_s = min(2 * self._drain_time_s, _MAX_DRAIN_TIME_S)
-        await asyncio.to_thread(check_same_cluster, location, names, {schema.table_id for schema in state.schemas})
+        table_ids = {key for schema in state.schemas for key in list_lineage_ids(schema)}
+        await asyncio.to_thread(check_same_cluster, location, names, table_ids)
         if previous and previous.tick >= state.tick:
             message = f"{location} holds a backup at {previous.watermark}, which is ahead of this cluster's clock"
             raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"{message}; choose another destination")

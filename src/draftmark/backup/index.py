@@ -73,7 +73,7 @@ class BackupIndex(msgspec.Struct, frozen=True):
 
     @property
     def table_ids(self) -> set[str]:
-        return {table.schema.table_id for table in self.tables}
+        return {key for table in self.tables for key in list_lineage_ids(table.schema)}
 
     @property
     def row_count(self) -> int:
@@ -81,6 +81,11 @@ class BackupIndex(msgspec.Struct, frozen=True):
 
     def list_file_names(self) -> list[str]:
         return [name for table in self.tables for name in table.files] + self.batch_files
+
+
+def list_lineage_ids(schema: TableSchema) -> list[str]:
+    """Return the ids by which a destination recognizes the table. A replacement shares one with its predecessors."""
+    return [key for key in (schema.table_id, schema.lineage_id) if key]
 
 
 class _VersionField(msgspec.Struct):

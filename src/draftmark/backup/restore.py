@@ -15,7 +15,14 @@ from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, 
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_ages import get_ingest_tick, group_by_age, subtract_jumps, translate_ingest_tick
 from draftmark.backup.row_loader import RowLoader
-from draftmark.backup.sql_views import translate_views
+from draftmark.backup.sql_views import (
+    find_obstacle,
+    plan_moved_view,
+    rebind_view,
+    select_views,
+    sort_views,
+    translate_view,
+)
 from draftmark.backup.unfinished_batches import reopen_batches
 from draftmark.catalog.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
 from draftmark.coordinator.context import ProcessContext
@@ -97,6 +104,7 @@ class BackupRestorer:
         for table, schema in copies:
             self._report_overdue_rows(table, schema, tick)
         table_ids = {table.schema.table_id: schema.table_id for table, schema in copies}
+        await self._take_over_abandoned_copies(copies)
         await self._restore_users(table_ids)
         await self._restore_views(table_ids)
         for table, schema in pending:
@@ -206,11 +214,41 @@ class BackupRestorer:
                 "they expire an eighth of it after the table gets its name, unless you raise it above their age"
             )
 
+    async def _take_over_abandoned_copies(self, copies: list[tuple[TableBackup, TableSchema]]) -> None:
+        """A run that was interrupted before the backup changed may have restored views and grants for its own copy."""
+        table_ids = {
+            other.table_id: schema.table_id
+            for table, schema in copies
+            for other in _list_copies(self._catalog, table)
+            if other.is_restoring and other.table_id != schema.table_id
+        }
+        for name in [
+            name for name, view in self._catalog.relations.views.items() if view != rebind_view(view, table_ids)
+        ]:
+            await self._commit_change(partial(_plan_moved_view, name, table_ids))
+        names = [name for name, user in self._catalog.users.items() if any(key in table_ids for key, _ in user.grants)]
+        for start in range(0, len(names), _USERS_PER_TRANSACTION):
+            await self._commit_change(
+                partial(_plan_moved_grants, names[start : start + _USERS_PER_TRANSACTION], table_ids)
+            )
+
     async def _restore_views(self, table_ids: Mapping[str, str]) -> None:
-        for view in translate_views(self._index.sql_views, table_ids):
-            await self._commit_change(partial(_plan_view, view))
-            if not self._catalog.relations.has_relation_id(view.view_id):
-                self.notices.append(f'view "{view.name}" is skipped: its name, or that of a view it reads, is in use')
+        """A view may also read the target's own tables and views, or those that an earlier restore has copied."""
+        tables, relation_ids = self._catalog.tables, dict(table_ids)
+        for binding in (each for view in self._index.sql_views for each in view.bindings):
+            origin = (schema := tables.get(binding.name)) and schema.origin
+            if schema and origin and origin.table_id == binding.relation_id:
+                relation_ids.setdefault(binding.relation_id, schema.table_id)
+        selected_ids = select_views(sources := sort_views(self._index.sql_views), table_ids)
+        for source in sources:
+            view = translate_view(source, relation_ids, self._catalog.relations)
+            is_selected = source.view_id in selected_ids
+            if is_selected:
+                await self._commit_change(partial(_plan_view, view))
+            if (relations := self._catalog.relations).has_relation_id(view.view_id):
+                relation_ids[source.view_id] = view.view_id
+            elif is_selected:
+                self.notices.append(f'view "{view.name}" is skipped: {find_obstacle(view, relations)}')
 
     async def _restore_users(self, table_ids: Mapping[str, str]) -> None:
         """`table_ids` maps the id of each table in the backup to that of its copy."""
@@ -281,7 +319,7 @@ def _plan_creation(
     truncated_tick = source.truncated_tick and max(source.truncated_tick - tick_offset, 1)
     schema = replace(source, name=name, table_id=table_id, origin=origin, truncated_tick=truncated_tick)
     schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0)
-    schema = replace(schema, may_be_outdated=False, dropped_tick=0, first_tick=0)
+    schema = replace(schema, may_be_outdated=False, dropped_tick=0, first_tick=0, lineage_id="")
     return {get_table_key(name): encode_record(schema)}
 
 
@@ -305,9 +343,19 @@ def _plan_rename(table: TableBackup, tick: int, finished_tick: int, catalog: Cat
 
 def _plan_view(view: ViewDefinition, catalog: Catalog) -> Mapping[str, bytes | None]:
     relations = catalog.relations
-    is_restored = relations.has_relation_id(view.view_id)
-    has_inputs = all(relations.has_relation_id(binding.relation_id) for binding in view.bindings)
-    return encode_view(view) if has_inputs and not is_restored and view.name not in relations else {}
+    return {} if relations.has_relation_id(view.view_id) or find_obstacle(view, relations) else encode_view(view)
+
+
+def _plan_moved_view(name: str, table_ids: Mapping[str, str], catalog: Catalog) -> Mapping[str, bytes | None]:
+    return plan_moved_view(name, table_ids, catalog.relations)
+
+
+def _plan_moved_grants(names: list[str], table_ids: Mapping[str, str], catalog: Catalog) -> dict[str, bytes]:
+    writes = {}
+    for user in filter(None, map(catalog.users.get, names)):
+        grants = frozenset((table_ids.get(key, key), privilege) for key, privilege in user.grants)
+        writes[USERS_PREFIX + user.name] = encode_record(replace(user, grants=grants))
+    return writes
 
 
 def _plan_ended_memberships(names: list[str], catalog: Catalog) -> dict[str, bytes]:

@@ -5,24 +5,78 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.sql_views import MAX_VIEW_COUNT, encode_view
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
-from draftmark.sql.views import ViewDefinition
+from draftmark.sql.views import Relations, ViewDefinition
 
 
-def translate_views(views: Iterable[ViewDefinition], table_ids: Mapping[str, str]) -> list[ViewDefinition]:
-    """Return the views that read only restored tables, bound to those, each after the views that it reads.
+def sort_views(views: Iterable[ViewDefinition]) -> list[ViewDefinition]:
+    """Return each view after the views that it reads."""
+    pending, ordered = {view.view_id: view for view in views}, []
+    while ready := [view for view in pending.values() if pending.keys().isdisjoint(_list_input_ids(view))]:
+        ordered += [pending.pop(view.view_id) for view in ready]
+    return ordered
 
-    `table_ids` maps the id of each table in the backup to that of its copy. The ids of the views derive from those, so
+
+def select_views(sorted_views: Iterable[ViewDefinition], table_ids: Iterable[str]) -> set[str]:
+    """Return, among other ids, those of the views that read one of `table_ids` or no stored table."""
+    reading_ids, constant_ids = set(table_ids), {QUERY_LOG_TABLE.table_id}
+    for view in sorted_views:
+        if not reading_ids.isdisjoint(_list_input_ids(view)):
+            reading_ids.add(view.view_id)
+        elif constant_ids.issuperset(_list_input_ids(view)):
+            constant_ids.add(view.view_id)
+    return reading_ids | constant_ids
+
+
+def _list_input_ids(view: ViewDefinition) -> list[str]:
+    return [binding.relation_id for binding in view.bindings]
+
+
+def rebind_view(view: ViewDefinition, relation_ids: Mapping[str, str]) -> ViewDefinition:
+    """An input that `relation_ids` lacks keeps its id."""
+    bindings = (
+        replace(each, relation_id=relation_ids.get(each.relation_id, each.relation_id)) for each in view.bindings
+    )
+    return replace(view, bindings=tuple(bindings))
+
+
+def translate_view(view: ViewDefinition, relation_ids: Mapping[str, str], relations: Relations) -> ViewDefinition:
+    """Return the backup's `view` as the target, which has `relations`, has it or would have it.
+
+    `relation_ids` maps ids in the backup to those in the target. A new view's id derives from those of its inputs, so
     a resumed restore recognizes its own.
     """
-    relation_ids = {**table_ids, QUERY_LOG_TABLE.table_id: QUERY_LOG_TABLE.table_id}
-    pending, translated = list(views), []
-    while ready := [view for view in pending if all(each.relation_id in relation_ids for each in view.bindings)]:
-        for view in ready:
-            bindings = tuple(replace(each, relation_id=relation_ids[each.relation_id]) for each in view.bindings)
-            source_ids = "/".join([view.view_id, *(each.relation_id for each in bindings)])
-            view_id = hashlib.sha256(source_ids.encode()).hexdigest()[:16] if bindings else view.view_id
-            relation_ids[view.view_id] = view_id
-            translated.append(replace(view, view_id=view_id, bindings=bindings))
-        pending = [view for view in pending if view.view_id not in relation_ids]
-    return translated
+    bound = rebind_view(view, relation_ids)
+    if (existing := relations.views.get(view.name)) and (existing.sql, existing.bindings) == (view.sql, bound.bindings):
+        return existing
+    source_ids = "/".join([view.view_id, *_list_input_ids(bound)])
+    return replace(bound, view_id=hashlib.sha256(source_ids.encode()).hexdigest()[:16]) if view.bindings else view
+
+
+def find_obstacle(view: ViewDefinition, relations: Relations) -> str | None:
+    """Return why `view` cannot be created."""
+    if view.name in relations:
+        return "its name is in use"
+    if len(relations.views) >= MAX_VIEW_COUNT:
+        return f"the cluster has {MAX_VIEW_COUNT} views"
+    if name := next((each.name for each in view.bindings if not relations.has_relation_id(each.relation_id)), None):
+        return f'it reads "{name}", which was not restored'
+    return _find_planning_error(view, relations)
+
+
+def _find_planning_error(view: ViewDefinition, relations: Relations) -> str | None:
+    try:
+        relations.plan_view(view)
+    except DraftmarkError as error:
+        return error.message
+    return None
+
+
+def plan_moved_view(name: str, table_ids: Mapping[str, str], relations: Relations) -> Mapping[str, bytes | None]:
+    """Bind view `name` to the tables that replace the keys of `table_ids`, unless those lack one of its columns."""
+    if (view := relations.views.get(name)) is None:
+        return {}
+    moved = rebind_view(view, table_ids)
+    return {} if _find_planning_error(moved, relations) else encode_view(moved)

@@ -103,7 +103,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     tombstone_tick: int = 0
     origin: TableOrigin | None = None
     may_be_outdated: bool = False  # See controller/reconciliation.py.
-    dropped_tick: int = 0  # At the last reconciliation, the highest tick through which a shard had dropped the rows.
+    dropped_tick: int = 0  # At the last reconciliation, the highest tick through which rows had expired.
     # Whether a version after 0.4.0 created the table: each piece then has its key, and each file its partition values.
     has_complete_keys: bool = False
     owner_id: str = ""  # See gateway.users.derive_owner_id. Empty if a version up to 0.4.0 created the table.
@@ -111,6 +111,9 @@ class TableSchema(msgspec.Struct, frozen=True):
     unmodeled_columns: tuple[str, ...] = ()
     primary_key: PrimaryKey | None = None
     first_tick: int = 0  # The watermark of its replacement or CREATE TABLE AS. No query reads it at an earlier one.
+    lineage_id: str = (
+        ""  # After `replace_with`, the id of the first table that it succeeds. Cluster version 3 drops it.
+    )
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""

@@ -33,6 +33,7 @@ from draftmark.process.formats import FORMAT_VERSION, MIN_FORMAT_VERSION
 logger = logging.getLogger(__name__)
 
 _MAX_POLL_INTERVAL_S = 4.0
+_EARLIER_MODEL_BUDGET_BYTES = 32_000_000_000  # The default of version 0.4.0, which stored it like a setting.
 
 
 class IncarnationEndedError(Exception):
@@ -75,6 +76,8 @@ def plan_version_change(settings: records.ClusterSettings, version: int) -> dict
 def plan_upgrade(incarnation: bytes, encoded_settings: bytes | None) -> dict[str, bytes]:
     """Return the writes for a cluster in which no process serves. They do not finalize a rolling upgrade."""
     settings = records.decode_settings(encoded_settings or b"{}")
+    if settings.format_version < MIN_FORMAT_VERSION and settings.model_budget_bytes == _EARLIER_MODEL_BUDGET_BYTES:
+        settings = replace(settings, model_budget_bytes=records.ClusterSettings().model_budget_bytes)
     version = settings.format_version if settings.format_version >= MIN_FORMAT_VERSION else FORMAT_VERSION
     incarnation = b"%b/%d" % (format_incarnation(*parse_incarnation(incarnation)), version)
     return {INCARNATION_KEY: incarnation, **plan_version_change(settings, version)}

@@ -3,7 +3,6 @@
 import time
 import uuid
 from collections.abc import Mapping
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -20,6 +19,7 @@ from draftmark.gateway.sql_views import (
     plan_column_drop,
     plan_dependent_drops,
     plan_view_writes,
+    select_leading_drops,
 )
 from draftmark.gateway.users import (
     ADMIN_USER_NAME,
@@ -102,14 +102,23 @@ async def change_catalog(
 
 
 async def _commit_statement(catalog: Catalog, statement: CatalogStatement, user: User, deadline: float) -> None:
-    """Grants whose users' records exceed one transaction are committed in several, after all were validated."""
+    """Grants and dependent views that exceed one transaction are committed in several, after all were validated."""
+    is_pending = True
+
+    def plan_writes() -> Mapping[str, bytes | None]:
+        nonlocal is_pending
+        writes = _plan_writes(catalog, statement, user)
+        is_pending = bool(drops := select_leading_drops(catalog.relations, writes))
+        return drops or writes
+
     try:
-        plan_writes = partial(_plan_writes, catalog, statement, user)
         invalidates_copies = (
             statement.may_replace if type(statement) is CreateView else type(statement) is not CreateTable
         )
         plans_views = isinstance(statement, CreateView | DropColumn)
-        await catalog.commit_change(plan_writes, deadline - time.monotonic(), invalidates_copies, is_slow=plans_views)
+        while is_pending:
+            timeout_s = deadline - time.monotonic()
+            await catalog.commit_change(plan_writes, timeout_s, invalidates_copies, is_slow=plans_views)
     except DraftmarkError as error:
         names = statement.user_names if isinstance(statement, GrantStatement) else ()
         if error.code is not ErrorCode.LIMIT_EXCEEDED or len(names) < 2:

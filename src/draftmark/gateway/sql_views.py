@@ -1,13 +1,14 @@
 """The catalog changes of SQL views, and who may read and change them."""
 
 import uuid
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import xxhash
 from msgspec.structs import replace
 
 from draftmark.catalog.schema import TableSchema
+from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
 from draftmark.coordinator.records import encode_record
 from draftmark.coordinator.table_records import SQL_VIEWS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -96,6 +97,16 @@ def plan_dependent_drops(relations: Relations, name: str, is_cascading: bool) ->
     if views and not is_cascading:
         raise build_invalid_error(f'cannot drop "{name}", because view "{views[0].name}" reads it; add CASCADE')
     return {SQL_VIEWS_PREFIX + view.name: None for view in views}
+
+
+def select_leading_drops(relations: Relations, writes: Mapping[str, bytes | None]) -> _Writes:
+    """If `writes` exceed one transaction, return as many of their drops of views as fit. No other view reads those."""
+    if len(writes) < MAX_TRANSACTION_KEY_COUNT:
+        return {}
+    names = [name for name in relations.views if writes.get(SQL_VIEWS_PREFIX + name, b"") is None]
+    names.sort(key=lambda name: len(relations.list_inputs([name])), reverse=True)
+    # The last transaction drops the statement's own relation, so that it finds that relation.
+    return {SQL_VIEWS_PREFIX + name: None for name in names[:-1][: MAX_TRANSACTION_KEY_COUNT - 1]}
 
 
 def plan_column_drop(relations: Relations, altered: TableSchema, statement: DropColumn) -> _Writes:

@@ -23,11 +23,12 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.replica_host import ReplicaHost
+from draftmark.process.formats import get_active_formats
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import LostTicks, list_affecting_losses, list_lost_ticks
 from draftmark.rpc import Method
 from draftmark.storage.backup_location import BackupLocation, parse_checksum
-from draftmark.storage.backup_rows import encode_parquet_files, read_batch
+from draftmark.storage.backup_rows import clear_generated_values, encode_parquet_files, read_batch
 from draftmark.storage.batch_archive import compute_restore_tag, pack_records, view_restore_tags
 from draftmark.storage.shard_state import (
     ABANDONED_TICK,
@@ -328,7 +329,14 @@ class _BackupService:
             await self._writer.start()
         name = f"{request.schema.table_id}/{file_name}/{batch_id}"
         key = f"{PERMANENT_KEY_PREFIX}restore:{xxhash.xxh3_128_hexdigest(name.encode())}"
-        _, last_tick = await self._writer.write_batch(request.schema, rows, key)
+        # Cluster version 3 stores generated values, and a batch that it has started must keep its digest.
+        stored_rows = clear_generated_values(request.schema, rows) if get_active_formats().messages >= 2 else rows
+        try:
+            _, last_tick = await self._writer.write_batch(request.schema, stored_rows, key)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT or stored_rows is rows:
+                raise
+            _, last_tick = await self._writer.write_batch(request.schema, rows, key)
         return RestoreRowsResponse(rows.num_rows, last_tick)
 
     async def _wait_for_store(self, shard_id: int, tick: int) -> ShardStore:

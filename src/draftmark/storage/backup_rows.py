@@ -62,6 +62,13 @@ def read_batch(schema: TableSchema, file: pa.NativeFile, start_row: int) -> tupl
     return batch_id, schema.convert_public_rows(pa.Table.from_arrays(arrays, schema=public.to_arrow()))
 
 
+def clear_generated_values(schema: TableSchema, rows: pa.Table) -> pa.Table:
+    """Return the result of `read_batch` as an insert stores it: with NULL in each generated column."""
+    for name in schema.generated_columns:
+        rows = rows.set_column(rows.schema.get_field_index(name), name, pa.nulls(rows.num_rows, rows[name].type))
+    return rows
+
+
 def _read_row_group(columns: Sequence[Column], file: pa.NativeFile, metadata: pq.FileMetaData, index: int) -> pa.Table:
     """Raise ValueError for invalid rows. In format 1, no checksum covers the footer and the page headers."""
     if index >= metadata.num_row_groups:
