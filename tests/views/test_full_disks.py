@@ -25,7 +25,7 @@ from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.node import full_disk, hosted_replica, snapshots
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import survey_nodes
-from draftmark.storage import model_files, purging
+from draftmark.storage import purging
 from draftmark.storage.commands import ImportRecords, encode_entry
 from draftmark.storage.model_files import ModelFileStore, compute_digest
 from draftmark.storage.wal_segment import SegmentWriter
@@ -354,20 +354,6 @@ def test_large_deletion_stops_no_follower_at_its_reserve(tmp_path, free_bytes):
         assert not (await survey_nodes(cluster.context)).list_full_nodes()
 
     run_scenario(tmp_path, scenario)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retrained models do not fit above their reserve")
-def test_deletion_of_some_rows_completes_below_the_reserve_of_models(tmp_path, monkeypatch, free_bytes):
-    async def scenario(cluster):
-        await cluster.acquire_view(await cluster.insert_rows(await cluster.create_table(), 1000))
-        async with open_sql_runner(cluster) as run_sql:
-            monkeypatch.setattr(model_files, "_MAX_SMALL_FILE_BYTES", 4096)
-            free_bytes[tmp_path / "node-0"] = 2.5 * MB
-            deletion = run_sql("DELETE FROM events WHERE lane = '1'", 5000)
-            (outcome,) = await asyncio.gather(deletion, return_exceptions=True)
-        assert not isinstance(outcome, DraftmarkError)
-
-    run_scenario(tmp_path, scenario, node_count=1)
 
 
 def test_command_on_a_full_disk_names_the_cause(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from draftmark.controller.training_policy import TrainingJob
+from draftmark.storage.model_transfer import DISK_FULL_MESSAGE
 
 STUCK_FAILURE_COUNT = 3
 MIN_SPLIT_ROW_COUNT = 1_000_000  # A smaller job does not fail because of its size.
@@ -26,6 +27,11 @@ class JobRetries:
     @property
     def is_stuck(self) -> bool:
         return self.failure_count >= STUCK_FAILURE_COUNT
+
+    @property
+    def lacks_space(self) -> bool:
+        """The second attempt has another merger, which offers its file to other nodes."""
+        return self.failure_count >= 2 and DISK_FULL_MESSAGE in self.last_error
 
     def get_max_row_count(self, now_s: float) -> float:
         """The limit outlasts a success, or the parts of a split job would be joined again at once."""

@@ -190,6 +190,7 @@ class Publisher:
                 raise
             logger.error("every copy of the manifest is lost; rebuilding all models from rows")
             self._tick, self._manifest = recovered
+            self._published_tick = self._tick  # Only the next tick drops the rows that have expired meanwhile.
             return
         self._tick, self._manifest = record.tick, decode_manifest(content)
         self._staged = self._published = (self._manifest, record.manifest)
@@ -224,14 +225,14 @@ class Publisher:
         return Empty()
 
     async def _recover_manifest(self) -> tuple[int, ViewManifest]:
-        """List each table's retained rows as one model without a file, which the trainer then rebuilds."""
+        """List each table's retained rows as models without a file, which the trainer then rebuilds."""
         tick, shard_ids = await self._issue_tick()
         generations = self._get_generations()
         if len(await self._collector.close_tick(Cut(tick), tick, shard_ids)) < len(shard_ids):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "rebuilding the manifest needs every shard")
         await self._context.topology.refresh()
         schemas = self._get_schemas()
-        tables = {table_id: self._records.restore_table(table_id, tick) for table_id in schemas}
+        tables = {key: self._records.restore_table(each, tick, self._clock.record) for key, each in schemas.items()}
         tables = await recount_rows(self._context, schemas, tables, shard_ids)
         return tick, ViewManifest(tables, shard_ids, {}, generations)
 
@@ -398,7 +399,7 @@ class Publisher:
         staged, timer = self._staged, StageTimer(logger, "publication")
         if staged is None or staged[0] != manifest:
             await self._records.store_records(manifest)
-            file = await self._distributor.store_file(encode_view(manifest), _MANIFEST_COPY_COUNT)
+            file = await self._distributor.store_file(encode_view(manifest), _MANIFEST_COPY_COUNT, True)
             self._staged = staged = (manifest, file)
             self._staging_changed.notify()
             timer.end_stage("store")

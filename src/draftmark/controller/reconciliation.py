@@ -11,6 +11,7 @@ from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import gather_or_cancel
 from draftmark.controller.deletions import MAX_DELETION_RECORD_COUNT, get_deletion_key
 from draftmark.controller.election import Term
+from draftmark.controller.view import LOST_VIEW_KEY, TableView, ViewManifest, ViewRecord, decode_manifest, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import CATALOG_VERSION_KEY, encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
@@ -20,6 +21,7 @@ from draftmark.ingest.routing_history import plan_home_recovery
 from draftmark.replication.client import ShardClient
 from draftmark.sql.aggregation import And
 from draftmark.storage.commands import AddTombstone, encode_entry
+from draftmark.storage.model_transfer import FileDownload
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +41,19 @@ async def reconcile_tables(context: ProcessContext, term: Term) -> None:
                 await asyncio.sleep(_RETRY_DELAY_S)
 
 
+async def _read_lost_manifest(context: ProcessContext) -> ViewManifest:
+    """Call this once every shard has answered. Without that manifest, its rows are only labelled as overdue."""
+    if entry := await context.coordinator.read_entry(LOST_VIEW_KEY):
+        try:
+            record = decode_view(entry.value, ViewRecord)
+            return decode_manifest(await FileDownload(context, record.manifest).fetch_content())
+        except DraftmarkError as error:
+            logger.warning("the last manifest before the rebuild is unavailable: %s", error)
+    return ViewManifest()
+
+
 async def _reconcile_table(context: ProcessContext, term: Term, shard_client: ShardClient, schema: TableSchema) -> None:
-    """A lost deletion or drop takes effect again. A lost column stays lost, but keeps its index."""
+    """A lost deletion, drop or expiry takes effect again. A lost column stays lost, but keeps its index."""
     key = get_table_key(schema.name)
     expected = {key: context.topology.get_revision(key)}
     shard_ids = list(context.topology.shards)
@@ -54,6 +67,7 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
     truncation_number, truncated_tick = max(
         [(newest.truncation_number, newest.truncated_tick), *(state.truncation for state in states)]
     )
+    retained_tick = (await _read_lost_manifest(context)).tables.get(schema.table_id, TableView()).retained_tick
     reconciled = replace(
         schema,
         columns=(*schema.columns, *(replace(column, is_dropped=True, expression=None) for column in lost_columns)),
@@ -61,7 +75,7 @@ async def _reconcile_table(context: ProcessContext, term: Term, shard_client: Sh
         truncated_tick=truncated_tick,
         truncation_number=truncation_number,
         may_be_outdated=False,
-        dropped_tick=max([schema.dropped_tick, *(state.dropped_tick for state in states)]),
+        dropped_tick=max([schema.dropped_tick, retained_tick, *(state.dropped_tick for state in states)]),
     )
     for number in range(schema.deletion_count + 1, reconciled.deletion_count + 1)[-MAX_DELETION_RECORD_COUNT:]:
         # If no shard has the tombstone, all have purged its rows.

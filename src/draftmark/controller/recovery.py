@@ -12,14 +12,17 @@ import msgspec
 from draftmark.catalog.replaced_rows import is_replaced_table
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import gather_or_cancel
+from draftmark.controller.clock import ClockRecord
 from draftmark.controller.election import Term
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.controller.remote_tasks import run_remote_task
+from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.controller.view import (
     RECOVERY_VIEW_KEY,
     AppliedDeletions,
     Coarsening,
     Cut,
+    Expiry,
     ModelKind,
     ModelRecord,
     RowRange,
@@ -89,14 +92,24 @@ class TableRecords:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node lost the election")
         return revision
 
-    def restore_table(self, table_id: str, tick: int) -> TableView:
-        """List the retained rows through `tick` as one model without a file. `recount_rows` sets its row count."""
+    def restore_table(self, schema: TableSchema, tick: int, clock: ClockRecord) -> TableView:
+        """List the retained rows through `tick` as models without a file. `recount_rows` sets their row counts.
+
+        A model expires as a whole, so each spans at most a window's share of the retention.
+        """
+        table_id, split_ticks = schema.table_id, []
+        if retention_us := schema.retention_us:
+            step_us = -(-retention_us // WINDOWS_PER_RETENTION)
+            ticks = clock.list_split_ticks(tick, retention_us, step_us)
+            split_ticks = sorted({*ticks, *(each for each, _ in schema.ingest_ticks)})
         retained_tick = decode_record(self._values.get(RETENTION_PREFIX + table_id, b"0"), int)
         coarsening = self._values.get(COARSENING_PREFIX + table_id)
         deletions = self._values.get(APPLIED_DELETIONS_PREFIX + table_id, b"{}")
+        ranges = RowRange(Cut(retained_tick), Cut(tick), 0).split_ticks(split_ticks)
         return TableView(
-            (ModelRecord(RowRange(Cut(retained_tick), Cut(tick), 0), ModelKind.WINDOW, None),),
+            tuple(ModelRecord(rows, ModelKind.WINDOW, None) for rows in ranges),
             retained_tick=retained_tick,
+            expiries=(Expiry(tick, retained_tick, is_known=False),) if retained_tick else (),
             coarsening=decode_record(coarsening, Coarsening) if coarsening else None,
             deletions=decode_record(deletions, AppliedDeletions),
         )

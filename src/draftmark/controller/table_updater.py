@@ -5,6 +5,7 @@ view then gets a *successor*: a copy under the new definition, in which those mo
 delta and are trained separately. Gateways answer from the view until its successor is complete, and replaces it.
 So does the return of a shard to a table with a retention (see `alignment`).
 A successor that would keep expired rows in the view after a shard's outage is discarded, and starts again.
+One that removes rows replaces the view without its missing models if no disk has space for them.
 """
 
 import asyncio
@@ -77,6 +78,18 @@ class _Pipeline:
         tick = self.compute_expiry_tick(schema, cut) if schema.retention_us else 0
         return tick and table.find_overdue_tick(tick, self.clock.record.find_lag_tick(tick), _get_step_us(schema))
 
+    def has_rows_of_unknown_age(self, schema: TableSchema, table: TableView, cut: Cut) -> bool:
+        """Return whether a model has rows that a rebuild keeps from expiring, although they may be overdue."""
+        gaps = [each for each in self.clock.record.lost_ticks if each.end_tick - each.start_tick > _get_step_us(schema)]
+        if not gaps or not schema.retention_us or is_replaced_table(schema.table_id):
+            return False
+        tick = self.compute_expiry_tick(schema, cut)
+        return any(
+            max(model.rows.start.tick, gap.start_tick) < min(model.rows.end.tick, gap.end_tick, tick)
+            for gap in gaps
+            for model in table.models
+        )
+
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
         if is_replaced_table(schema.table_id):
             return schema.tombstone_tick
@@ -107,6 +120,14 @@ def _needs_alignment(schema: TableSchema, table: TableView) -> bool:
 
 def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening | None, tuple[str, ...]]:
     return table.group_columns, table.coarsening, table.generated_columns
+
+
+def _delays_removal(schema: TableSchema, table: TableView, successor: TableView) -> bool:
+    """Return whether `table` keeps deleted or expired rows until `successor` replaces it."""
+    if successor.retained_tick > table.retained_tick:
+        return not is_replaced_table(schema.table_id)  # Queries filter out its obsolete rows.
+    is_requested = schema.deletion_count > table.deletions.count or has_shorter_retention(schema, successor)
+    return is_requested and successor.deletions != table.deletions
 
 
 def _must_stop_learning(table: TableView, successor: TableView, is_removing: bool) -> bool:
@@ -269,14 +290,18 @@ class TableUpdater:
             self._cancel_successor_jobs(schema.table_id)
             successor = self._create_successor(table, revised)
         table = replace(table, successor=successor)
-        if successor and (self._is_successor_ready(table, successor) or self._has_excess_keys(table)):
+        if successor and (
+            self._is_successor_ready(table, successor)
+            or self._has_excess_keys(table)
+            or (_delays_removal(schema, table, successor) and self._successors.trainer.lacks_space(schema.table_id))
+        ):
             table = self._promote_successor(schema, table, successor, cut)
         self._start_row_change(schema, table, cut)
         if schema.table_id not in self._row_changes:  # A row change needs the ranges that it was planned for.
             table = self._inspector.update_table(schema, table, cut)
-        return replace(
-            table, has_overdue_rows=has_overdue_rows and self._served.find_overdue_tick(schema, table, cut) > 0
-        )
+        has_overdue_rows = has_overdue_rows and self._served.find_overdue_tick(schema, table, cut) > 0
+        has_overdue_rows = has_overdue_rows or self._served.has_rows_of_unknown_age(schema, table, cut)
+        return replace(table, has_overdue_rows=has_overdue_rows)
 
     def _apply_row_change(self, schema: TableSchema, table: TableView, cut: Cut) -> TableView:
         task = self._row_changes.get(schema.table_id)
@@ -353,12 +378,17 @@ class TableUpdater:
         return replace(successor, models=tuple(replace(model, base=None) for model in successor.models))
 
     def _start_row_change(self, schema: TableSchema, table: TableView, cut: Cut) -> None:
-        """Deletions wait for those in a successor, or a series of them could postpone its promotion forever."""
+        """Deletions wait for those in a successor, or a series of them could postpone its promotion forever.
+
+        A TRUNCATE does not wait for a stuck one, whose failing jobs it makes unnecessary.
+        """
         newest = table.successor or table
         is_needed = schema.deletion_count > newest.deletions.count or has_shorter_retention(schema, newest)
         if not table.successor:
             is_needed |= self._folds.is_fold_due(schema, table, cut.tick) or bool(list_divided_ranges(schema, table))
-        is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
+        ends_failure = newest.training_error is not None and schema.truncation_number > newest.deletions.count
+        is_waiting = newest.deletions != table.deletions and not ends_failure
+        is_blocked = cut.lagging_ticks or is_waiting or schema.table_id in self._row_changes
         is_blocked = is_blocked or self._served.trainer.has_turn(schema.table_id)
         is_aligning = not (is_needed or table.successor) and _needs_alignment(schema, table)
         if (is_needed or is_aligning) and not is_blocked:

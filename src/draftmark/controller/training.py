@@ -240,6 +240,9 @@ class Trainer:
     def has_turn(self, table_id: str) -> bool:
         return self._tables[table_id].turn is not None
 
+    def lacks_space(self, table_id: str) -> bool:
+        return any(retries.lacks_space for retries in self._tables[table_id].retries.values())
+
     def apply_results(self, schema: TableSchema, table: TableView, cut: Cut) -> TableView:
         """Swap in the finished models that gateways can load in time, and announce the others."""
         state = self._tables[schema.table_id]
@@ -444,6 +447,8 @@ class Trainer:
             logger.warning("%s failed: %s", description, error)
             self._connected_node_ids.discard(node_id)
             retries.record_failure(job, f"{description} failed: {error}", time.monotonic())
+            if job.kind in (JobKind.SUBTRACT, JobKind.REBUILD, JobKind.SETTLED_PLAN) and not retries.is_stuck:
+                self._expedite_tick()  # A statement or a query waits for the next attempt.
             if error.retryable:
                 self._suspects.add(node_id)
             elif job.kind in (JobKind.SETTLED_PLAN, JobKind.OPTIMIZE) and retries.is_stuck and state.optimize_tick:

@@ -33,12 +33,14 @@ from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.node.training_memory import create_training_budget
 from draftmark.rpc import Empty
 from draftmark.storage.disk_space import is_disk_full
-from draftmark.storage.model_files import FileReference, ModelFileStore
+from draftmark.storage.model_files import ModelFileStore
 from draftmark.storage.model_transfer import (
     COPY_MODEL_FILE,
+    DISK_FULL_MESSAGE,
     READ_MODEL_CHUNK,
     RETAIN_MODEL_FILES,
     ChunkRequest,
+    CopyRequest,
     FileDistributor,
     FileDownload,
     RetainRequest,
@@ -121,23 +123,25 @@ class _FileService:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node has no valid copy of model file {request.digest}")
         return slice_chunk(content, request.offset)
 
-    async def copy_file(self, source: FileReference) -> Empty:
+    async def copy_file(self, source: CopyRequest) -> Empty:
         if min(self._write_deadlines_s.values(), default=math.inf) < time.monotonic():
             raise DraftmarkError(ErrorCode.OVERLOADED, "this node's disk is still writing a model file that timed out")
         try:
-            await asyncio.wrap_future(self._read_executor.submit(self._store.require_space, source.size_bytes))
+            check = self._read_executor.submit(self._store.require_space, source.size_bytes, source.is_manifest)
+            await asyncio.wrap_future(check)
             await self._write_copy(source)
         except OSError as error:
             if not is_disk_full(error):
                 raise
-            raise DraftmarkError(ErrorCode.OVERLOADED, f"this node's disk is too full: {error.strerror}") from None
+            raise DraftmarkError(ErrorCode.OVERLOADED, f"this node's {DISK_FULL_MESSAGE}: {error.strerror}") from None
         return Empty()
 
-    async def _write_copy(self, source: FileReference) -> None:
+    async def _write_copy(self, source: CopyRequest) -> None:
         content = self._distributor.get_offered_content(source.digest)
         if content is None:
             content = await FileDownload(self._context, source).fetch_content()
-        write = asyncio.wrap_future(self._write_executor.submit(self._store.write_file, source.digest, content))
+        arguments = source.digest, content, source.is_manifest
+        write = asyncio.wrap_future(self._write_executor.submit(self._store.write_file, *arguments))
         self._write_deadlines_s[write] = time.monotonic() + compute_copy_timeout_s(source.size_bytes)
         write.add_done_callback(self._write_deadlines_s.pop)
         await write

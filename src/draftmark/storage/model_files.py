@@ -38,8 +38,8 @@ def compute_digest(content: Buffer) -> str:
     return hasher.hexdigest()
 
 
-def _choose_reserve(size_bytes: int) -> Reserve:
-    return Reserve.SMALL_FILES if size_bytes <= _MAX_SMALL_FILE_BYTES else Reserve.MODELS
+def _choose_reserve(size_bytes: int, is_manifest: bool) -> Reserve:
+    return Reserve.SMALL_FILES if is_manifest or size_bytes <= _MAX_SMALL_FILE_BYTES else Reserve.MODELS
 
 
 class ModelFileStore:
@@ -56,17 +56,17 @@ class ModelFileStore:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"digest {digest!r} is not 32 hexadecimal digits")
         return self.directory / digest
 
-    def require_space(self, size_bytes: int) -> None:
+    def require_space(self, size_bytes: int, is_manifest: bool = False) -> None:
         """Raise ENOSPC if `write_file` would refuse a file of `size_bytes` now."""
         self.directory.mkdir(parents=True, exist_ok=True)
-        self._disk.require_space(size_bytes, _choose_reserve(size_bytes))
+        self._disk.require_space(size_bytes, _choose_reserve(size_bytes, is_manifest))
 
-    def write_file(self, digest: str, content: Buffer) -> None:
-        path = self.get_path(digest)
+    def write_file(self, digest: str, content: Buffer, is_manifest: bool = False) -> None:
+        path, reserve = self.get_path(digest), _choose_reserve(len(content), is_manifest)
         self.directory.mkdir(parents=True, exist_ok=True)
         descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, suffix=".partial")
         try:
-            with open(descriptor, "wb") as file, self._disk.open_claim(_choose_reserve(len(content))) as claim_bytes:
+            with open(descriptor, "wb") as file, self._disk.open_claim(reserve) as claim_bytes:
                 claim_bytes(len(content))
                 file.write(content)
                 file.flush()

@@ -31,11 +31,17 @@ _PARALLEL_CHUNK_COUNT = 4
 _MAX_CANDIDATE_COUNT = 8
 _MIN_BYTES_PER_S = 5_000_000
 _SUSPICION_S = 20.0
+# Errors with this cause are retryable, and have it in their message. Cluster version 3 knows no code for it.
+DISK_FULL_MESSAGE = "disk is too full"
 
 
 class ChunkRequest(msgspec.Struct, frozen=True):
     digest: str
     offset: int
+
+
+class CopyRequest(FileReference, frozen=True):
+    is_manifest: bool = False  # Cluster version 3 ignores it.
 
 
 class RetainRequest(msgspec.Struct, frozen=True):
@@ -45,7 +51,7 @@ class RetainRequest(msgspec.Struct, frozen=True):
 
 READ_MODEL_CHUNK = Method("read_model_chunk_v2", ChunkRequest, bytes, "models")
 # The node copies the file from the reference's holders to its disk.
-COPY_MODEL_FILE = Method("copy_model_file", FileReference, Empty, "training")
+COPY_MODEL_FILE = Method("copy_model_file", CopyRequest, Empty, "training")
 # The response has the digests of all files on the node.
 RETAIN_MODEL_FILES = Method("retain_model_files", RetainRequest, frozenset[str])
 
@@ -193,21 +199,23 @@ class FileDistributor:
     def __init__(self, context: ProcessContext) -> None:
         self.suspects = SuspectNodes()
         self._context = context
-        self._offers: dict[asyncio.Task[bool], tuple[str, memoryview | None]] = {}
+        self._offers: dict[asyncio.Task[DraftmarkError | None], tuple[str, memoryview | None]] = {}
 
     def get_offered_content(self, digest: str) -> memoryview | None:
         return next((content for key, content in self._offers.values() if key == digest and content is not None), None)
 
-    async def store_file(self, content: bytes, copy_count: int = TARGET_COPY_COUNT) -> FileReference:
+    async def store_file(
+        self, content: bytes, copy_count: int = TARGET_COPY_COUNT, is_manifest: bool = False
+    ) -> FileReference:
         digest = await _compute_file_digest(content)
-        source = FileReference(digest, len(content), (self._context.node_config.node_id,))
+        source = CopyRequest(digest, len(content), (self._context.node_config.node_id,), is_manifest)
         return await self._create_copies(source, [], memoryview(content), copy_count)
 
     async def store_locally(self, content: bytes) -> FileReference:
         node_id, digest = self._context.node_config.node_id, await _compute_file_digest(content)
         source = FileReference(digest, len(content), (node_id,))
-        if not await self._start_copy(node_id, source, memoryview(content)):
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} did not store model file {digest}")
+        if error := await self._start_copy(node_id, source, memoryview(content)):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} did not store model file {digest}: {error}")
         return source
 
     async def complete_copies(self, reference: FileReference) -> FileReference:
@@ -225,7 +233,8 @@ class FileDistributor:
         self, source: FileReference, holders: list[str], content: memoryview | None, copy_count: int
     ) -> FileReference:
         candidates = self._choose_candidates(holders)
-        copies: dict[asyncio.Task[bool], str] = {}
+        copies: dict[asyncio.Task[DraftmarkError | None], str] = {}
+        cause = ""
         while len(holders) < MIN_COPY_COUNT and (candidates or copies):
             while candidates and len(holders) + len(copies) < copy_count:
                 node_id = candidates.pop(0)
@@ -233,16 +242,20 @@ class FileDistributor:
             done, _ = await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 node_id = copies.pop(task)
-                if task.result():
+                if (error := task.result()) is None:
                     holders.append(node_id)
+                elif DISK_FULL_MESSAGE in error.message:
+                    cause = f", and {node_id}'s {DISK_FULL_MESSAGE}"
         if not holders:
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node stored model file {source.digest}")
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node stored model file {source.digest}{cause}")
         # Readers try the holders in order, and this node, a merger or the controller, has other work.
         holders.sort(key=lambda node_id: node_id == self._context.node_config.node_id)
         # A copy that is still in progress is listed last; the audit notices if it never completes.
         return FileReference(source.digest, source.size_bytes, (*holders, *copies.values()))
 
-    def _start_copy(self, node_id: str, source: FileReference, content: memoryview | None) -> asyncio.Task[bool]:
+    def _start_copy(
+        self, node_id: str, source: FileReference, content: memoryview | None
+    ) -> asyncio.Task[DraftmarkError | None]:
         task = asyncio.create_task(self._copy_file(node_id, source))
         self._offers[task] = (source.digest, content)
         task.add_done_callback(self._offers.pop)
@@ -265,13 +278,14 @@ class FileDistributor:
             candidates[missing_count:missing_count] = order_holders(remote_nodes, origin)[:1]
         return candidates[:_MAX_CANDIDATE_COUNT]
 
-    async def _copy_file(self, node_id: str, source: FileReference) -> bool:
+    async def _copy_file(self, node_id: str, source: FileReference) -> DraftmarkError | None:
+        request = CopyRequest(*msgspec.structs.astuple(source))
         try:
             address = get_node_address(self._context, node_id)
             timeout_s = compute_copy_timeout_s(source.size_bytes)
-            await self._context.rpc_client.call(address, COPY_MODEL_FILE, source, timeout_s)
+            await self._context.rpc_client.call(address, COPY_MODEL_FILE, request, timeout_s)
         except DraftmarkError as error:
             logger.warning("storing model file %s on %s failed: %s", source.digest, node_id, error)
             self.suspects.add(node_id)
-            return False
-        return True
+            return error
+        return None
