@@ -3,6 +3,9 @@
 **All gateway processes of a host map the same few laid-out files, which a log-structured merge keeps up to date. A tick is
 servable in about 0.2 s. Loading takes 0.8 to 1.1 cores in workers, and a query reads about 8 runs where 3 to 6 were wanted.**
 
+Since then, processes map a [verified copy in memory](bugs/damaged-cache-file-reached-answers.md) instead of the file, and large dictionaries are
+[united incrementally](bugs/tick-cost-grew-with-keys.md).
+
 A laid-out synopsis takes 112 to 125 bytes a sampled row, and a host runs 16 gateway processes. The first working version
 (120b480) decoded every file in every process, under the GIL, and a query read one synopsis for each file.
 

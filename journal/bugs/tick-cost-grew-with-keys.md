@@ -20,5 +20,7 @@ computed again at each tick that has many keys. An append-only dictionary in eac
 **Result.** With the test's 7M keys on four shared cores, no query was refused, the slowest took 0.02 s, and 60 s had 120 watermarks, one for each insert.
 
 **Cost.** 12 bytes for each key, for the hashes. When the oldest run changes, a view still waits for all parts: 2.6 s for 7M keys.
+A filter on the key took 0.41 to 0.53 ms with six parts of 75,000 keys in all, against 0.33 ms with one, so parts of up to 2 MiB together are concatenated.
+Grouping by those keys took 16 to 23 ms, against 17 to 25 ms in 0.5.0 (three alternating runs on a busy host).
 
 **Tests.** `tests/gateway/test_incremental_loads.py`.

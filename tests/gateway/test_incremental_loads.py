@@ -35,6 +35,7 @@ PREDICATES = [
 @pytest.mark.parametrize("value_type", [pa.string(), pa.int64()])
 def test_parts_have_each_value_once(monkeypatch, value_type, has_collisions):
     if has_collisions:
+        monkeypatch.setattr(dictionary_parts, "_MAX_CONCATENATED_BYTES", 0)
         hash_values = dictionary_parts.hash_values
         monkeypatch.setattr(dictionary_parts, "hash_values", lambda values: hash_values(values) % 7)
         monkeypatch.setattr(dictionary_parts, "_MAX_COMPARED_COUNT", 16)
@@ -56,6 +57,7 @@ def test_parts_have_each_value_once(monkeypatch, value_type, has_collisions):
 @pytest.mark.parametrize("is_shared", [False, True])
 async def test_tick_hashes_only_its_own_keys(host, monkeypatch, is_shared):
     monkeypatch.setattr(dictionaries, "_MAX_REUNITED_VALUE_COUNT", 0)
+    monkeypatch.setattr(dictionary_parts, "_MAX_CONCATENATED_BYTES", 0)
     monkeypatch.setattr(dictionaries, "_MIN_SHARED_VALUE_COUNT", 1 if is_shared else 10**6)
     hashed_counts, hash_values = [], dictionary_parts.hash_values
     monkeypatch.setattr(dictionary_parts, "hash_values", lambda each: hashed_counts.append(0) or hash_values(each))

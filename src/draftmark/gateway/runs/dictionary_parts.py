@@ -16,6 +16,7 @@ from draftmark.ingest.hashing import hash_values
 from draftmark.model.estimation.table_view import MergedDictionary
 
 _MAX_COMPARED_COUNT = 1 << 18  # At a time, since a comparison copies the values.
+_MAX_CONCATENATED_BYTES = 2 << 20  # Each further part costs a filter about 20 microseconds.
 
 
 @dataclass(eq=False)
@@ -69,4 +70,6 @@ def create_part(dictionary: pa.Array, earlier_parts: Sequence[DictionaryPart]) -
 
 def join_parts(parts: Sequence[DictionaryPart]) -> MergedDictionary:
     values = [part.values for part in parts if len(part.values)]
+    if len(values) > 1 and sum(each.nbytes for each in values) <= _MAX_CONCATENATED_BYTES:
+        values = [pa.concat_arrays(values)]
     return MergedDictionary(values, [part.code_map for part in parts], [part.own_codes for part in parts])
