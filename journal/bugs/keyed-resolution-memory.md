@@ -20,4 +20,11 @@ The entries of a tick are now computed while earlier ones commit, and replicas o
 
 **Result.** The 40th update of 500,000 keys was visible after 1.4 s, and the node's peak stayed at 1.1 GB.
 
+**Cost.** CPU µs a row for resolving 28 ticks of 100,000 new and 4,500 repeated keys on one store, alternately, on a loaded host:
+
+| Key | 0.5.0 | Now |
+|---|---|---|
+| Time and id | 0.46, 0.41, 0.43 | 0.49, 0.43, 0.45 |
+| Random integer | 0.93, 0.90, 0.79 | 1.13, 0.85, 0.98 |
+
 **Tests.** `tests/keys/test_bounded_resolution.py`.

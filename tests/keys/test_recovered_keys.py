@@ -10,7 +10,9 @@ from msgspec.structs import replace
 
 from draftmark.backup.batch_records import import_batch_records
 from draftmark.backup.unfinished_batches import reopen_batches
+from draftmark.catalog.replaced_rows import is_replaced_table
 from draftmark.cluster.rebuild import _mark_tables_outdated
+from draftmark.controller import deltas
 from draftmark.controller.table_updater import TableUpdater
 from draftmark.controller.view import Cut, TableView
 from draftmark.coordinator.records import get_table_key
@@ -19,12 +21,16 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.routing_history import RoutingHistory
+from draftmark.node import hosted_replica
 from draftmark.node.replacements import ReplacementResolver
+from draftmark.replication.override import force_recovery
 from draftmark.sql.aggregation import RangeCondition
 from draftmark.sql.generated_columns import bind_generated_columns
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage.commands import AddTombstone, CloseTick, PurgeRows
+from draftmark.storage.manifest import MANIFEST_NAME, read_manifest
 from tests.keys.feed import open_feed, run_feed
+from tests.keys.test_isolation import block_lookups
 from tests.keys.test_storage import Shard
 from tests.views.harness import run_scenario, wait_until
 from tests.views.test_recovered_shards import lose_changes
@@ -77,6 +83,42 @@ def test_returned_versions_get_a_model(tmp_path):
         await feed.check_totals()
 
     run_feed(tmp_path, scenario, node_count=3)
+
+
+def test_other_tables_answer_while_lost_copies_are_found_again(tmp_path, monkeypatch):
+    async def scenario(feed):
+        cluster, directory = feed.cluster, tmp_path / "node-0/shards/0/store"
+        await feed.create_table()
+        await feed.run_sql("CREATE TABLE other AS SELECT 1 AS n")
+        for _ in range(3):
+            await feed.insert_batch(500, 500)
+            await feed.check_totals()
+        await wait_until(lambda: asyncio.to_thread(list_copy_paths, directory))
+        await cluster.stop_nodes(*cluster.node_ids)
+        list_copy_paths(directory)[0].write_bytes(b"damaged")
+        await force_recovery(cluster.coordinator, 0, "node-0")
+        with block_lookups(monkeypatch) as is_started:
+            for node_id in cluster.node_ids:
+                cluster.start_node(node_id)
+            await is_started.wait()
+            await feed.run_sql("INSERT INTO other VALUES (2)")
+            watermark = (await feed.run_sql("SELECT COUNT(*) FROM other")).watermark
+            result = await feed.run_sql("SELECT SUM(n) FROM other", "model", min_watermark=watermark)
+            assert (result.table[0].to_pylist(), result.status) == ([3], "complete")
+            assert not (await cluster.read_manifest()).shard_generations
+        await wait_for_recount(cluster, 1)
+        await feed.insert_batch(100, 500)
+        await feed.check_totals()
+        await feed.check_rows()
+
+    def list_copy_paths(directory):
+        tables = read_manifest(directory / MANIFEST_NAME, 0).tables
+        segments = [each for table in tables if is_replaced_table(table.schema.table_id) for each in table.segments]
+        return [directory / each.file.name for each in segments]
+
+    monkeypatch.setattr(hosted_replica, "CHECKPOINT_INTERVAL_S", 0.5)
+    monkeypatch.setattr(deltas, "_LOOKUP_TIMEOUT_S", 0.2)
+    run_feed(tmp_path, scenario)
 
 
 @pytest.mark.parametrize("next_step", ["none", "write", "purge"])

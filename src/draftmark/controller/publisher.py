@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from draftmark.catalog.replaced_rows import list_stored_schemas
+from draftmark.catalog.replaced_rows import get_keyed_table_id, list_stored_schemas
 from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.tasks import Signal, cancel_tasks, gather_or_cancel
 from draftmark.controller.announcer import ViewAnnouncer
@@ -359,10 +359,13 @@ class Publisher:
         if not manifest.lagging_shards:
             with _log_retryable_errors():
                 shard_ids = [shard.shard_id for shard in recovered]
-                recounted, failed = await self._recount_tables(schemas, tables, shard_ids, manifest.shard_ids, tick)
+                # A keyed table cannot be counted before its lookups, which can take long.
+                late_ids = {get_keyed_table_id(key) for key, table in tables.items() if table.uncounted_start}
+                ready = {key: table for key, table in tables.items() if get_keyed_table_id(key) not in late_ids}
+                recounted, failed = await self._recount_tables(schemas, ready, shard_ids, manifest.shard_ids, tick)
                 self._recounted_generations |= dict.fromkeys(recounted, generations)
-                tables = recounted | failed
-                if not failed:
+                tables |= recounted | failed
+                if not (failed or late_ids):
                     self._recounted_generations.clear()
                     manifest = msgspec.structs.replace(manifest, shard_generations=generations)
                     logger.warning("rebuilding the models of recovered shards %s", shard_ids)
