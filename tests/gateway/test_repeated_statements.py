@@ -247,6 +247,22 @@ def test_outage_of_the_coordinator_after_the_rows_are_stored_is_retryable(sessio
     assert read_rows(session, table) == [[1]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="whether the attempt's record is deleted is unknown")
+def test_outage_of_the_coordinator_during_the_last_step_is_retryable(session, run_in_gateway):
+    request = QueryRequest(f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)", timeout_ms=2000)
+
+    async def run_insert(gateway, user):
+        coordinator = gateway._table_writer._coordinator = Mock(wraps=gateway._table_writer._coordinator)
+        gateway._wait_for_rows = AsyncMock(
+            side_effect=lambda tick: coordinator.commit_transaction.configure_mock(side_effect=OUTAGE)
+        )
+        return await gateway.execute_statement(request, user)
+
+    with pytest.raises(DraftmarkError) as raised:
+        run_in_gateway(run_insert)
+    assert raised.value.retryable
+
+
 def test_answer_of_an_insert_has_a_published_watermark(session, run_in_gateway, monkeypatch):
     request = QueryRequest(f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)")
     monkeypatch.setattr(BatchWriter, "write_batch", AsyncMock(return_value=(1 << 55, 1 << 55)))
