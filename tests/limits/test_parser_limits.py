@@ -20,12 +20,12 @@ STATEMENTS = {
 }
 PROGRAM = """
 import sys
-from draftmark.protocols.postgres.catalog.routing import reads_only_catalog
+from draftmark.protocols.postgres.catalog.routing import choose_route
 from draftmark.protocols.postgres.statements import split_statements
 from draftmark.sql.parsing.parser import parse_statement
 
 sql = sys.stdin.read()
-reads_only_catalog(*split_statements(sql))
+choose_route(*split_statements(sql))
 parse_statement(sql)
 """
 

@@ -11,6 +11,7 @@ import uvloop
 
 from draftmark.catalog.column_types import ColumnType
 from draftmark.catalog.schema import Column, TableSchema
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.answer_checks import check_answer
 from draftmark.gateway.api import QueryResult, User
 from draftmark.gateway.users import create_credentials, create_decoy_credentials
@@ -72,6 +73,10 @@ class FakeGateway:
         return []
 
     async def describe_statement(self, sql, time_zone, user, parameters):
+        if not getattr(parse_uncached_statement(sql, parameters), "table_name", SHIPMENTS.name):
+            if parameters:
+                plan_select(parse_uncached_statement(sql, parameters), None, 0, time_zone)
+            raise DraftmarkError(ErrorCode.UNSUPPORTED, "the scripted answer is that of a table")
         if parameters:
             plan_select(parse_uncached_statement(sql, parameters), SHIPMENTS, 0, time_zone)
         return self.answer.table.schema, self.answer.bound_indices

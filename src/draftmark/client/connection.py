@@ -45,6 +45,7 @@ DEFAULT_PARALLELISM = 4
 _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 _QUERY_HEADERS = {"Accept": _ARROW_CONTENT_TYPE, "Content-Type": "application/json"}
 _QUERY_PATTERN = re.compile(r"[\s(;]*(select|with|explain|show|describe|values|table)\b", re.IGNORECASE)
+_COPY_PATTERN = re.compile(r"[\s;]*copy\b", re.IGNORECASE)
 _INSERT_PATTERN = re.compile(r"[\s;]*insert\b", re.IGNORECASE)
 _NAME = r'"(?:[^"]|"")++"|[\w$]++'
 _TARGET_PATTERN = re.compile(rf"[\s;]*insert\s+into\b\s*(?:(?:{_NAME})\s*\.\s*)*({_NAME})", re.IGNORECASE)
@@ -97,6 +98,8 @@ class Client:
         """Run one statement. `options` are the fields of POST /v1/query, such as `mode` and `confidence`."""
         request: dict[str, Any] = {"sql": sql} | {name: value for name, value in options.items() if value is not None}
         text = blank_comments(sql)
+        if _COPY_PATTERN.match(text):
+            raise DraftmarkError(ErrorCode.UNSUPPORTED, "query() returns Arrow, not the lines of COPY; send its SELECT")
         is_ddl, is_insert = _QUERY_PATTERN.match(text) is None, _INSERT_PATTERN.match(text) is not None
         is_idempotent = is_insert or not is_ddl
         if self._min_watermark and not is_ddl and "as_of" not in request:

@@ -49,6 +49,7 @@ MIN_IDLE_US = 3_000_000  # Without a new row, after which exact scans of a table
 EXPLAIN_SCHEMA = pa.schema([("QUERY PLAN", pa.string())])
 NO_TABLE = TableSchema("", ())  # The schema of a query without FROM.
 
+_SCAN_CODES = (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED)  # Refusals of the models that a scan may not share.
 _EXACT_TARGET = ErrorTarget(0.0)
 _MAX_EXACT_ROW_COUNT = FittingSettings().exact_row_count  # Mode auto answers such a small table exactly.
 _SHARD_PREFIX = "shard-"
@@ -168,7 +169,7 @@ class QueryRunner:
             request.sql,
             options,
             (request.max_absolute_error, request.allow_partial, request.allow_wide),
-            request.now,
+            request.now and query.now,
             request.include_group_ids,
             view.status,
             model_set and weakref.ref(model_set),  # An idle gateway must not keep replaced models mapped.
@@ -325,12 +326,10 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
     try:
         result = await _execute_plan(query, source, view.status)
     except DraftmarkError as refusal:
-        may_scan = refusal.code in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED) or not view.has_models(
-            query.schema
-        )
+        may_scan = refusal.code in _SCAN_CODES or not view.has_models(query.schema)
         if query.request.mode != "auto" or not may_scan:
             raise
-        if refusal.code is ErrorCode.NEEDS_EXACT and (longer := _extend_timeout(query, source)):
+        if refusal.code in _SCAN_CODES and (longer := _extend_timeout(query, source)):
             source = longer
         return await _scan_instead(query, source, refusal)
     if (target := source.target) is None or _meets_target(result, target):

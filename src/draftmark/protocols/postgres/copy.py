@@ -19,6 +19,7 @@ from draftmark.protocols.postgres.results import Result
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ResultColumn
 from draftmark.protocols.postgres.values import encode_value
+from draftmark.sql.parsing.tokens import tokenize_text
 
 _COPY_DATA = b"d"
 _BINARY_HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)
@@ -29,11 +30,12 @@ _STATEMENT = re.compile(
 )
 _OPTION = re.compile(
     r"""(?:format\s+)?["']?(?P<format>binary|csv|text)\b["']?
-      | (?P<header>header)\b(?:\s+(?:true|on|1|(?P<no_header>false|off|0))\b)?
+      | (?P<header>header)\b(?:\s+["']?(?:true|on|1|(?P<no_header>false|off|0))\b["']?)?
       | delimiter\s+(?:as\s+)?'(?P<delimiter>[\t,;|])' | null\s+(?:as\s+)?'(?P<null>[^'"\t,;|\r\n]*)'
       | with\b | [\s(),]+ | (?P<other>\S+)""",
     re.IGNORECASE | re.VERBOSE,
 )
+_STRING = re.compile(r"(?P<escaped>\be'(?:[^'\\]|\\.)*+')|'[^']*+'", re.IGNORECASE | re.DOTALL)
 _MAYBE_SPECIAL = r'[\x00-\x1f"\\,;|]'
 _TEXT_ESCAPES = {b"\b": b"b", b"\f": b"f", b"\n": b"n", b"\r": b"r", b"\t": b"t", b"\v": b"v"}
 
@@ -49,13 +51,18 @@ class Copy:
     null: bytes
 
 
+def _expand_escapes(match: re.Match[str]) -> str:
+    return f"'{tokenize_text(match[0])[0].text}'" if match["escaped"] else match[0]
+
+
 def parse_copy(sql: str) -> Copy:
     match = _STATEMENT.fullmatch(sql)
     sql = (match and (match["query"] or f"SELECT {match['columns'] or '*'} FROM {match['table']}")) or ""
     if match is None or (query := Statement((sql,), ())).keyword not in QUERY_KEYWORDS:
         message = "COPY is supported only as COPY (SELECT ...) TO STDOUT; use `draftmark load` to store rows"
         raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, message)
-    options = {item.lastgroup: item[item.lastgroup] for item in _OPTION.finditer(match["options"]) if item.lastgroup}
+    items = _OPTION.finditer(_STRING.sub(_expand_escapes, match["options"]))
+    options = {item.lastgroup: item[item.lastgroup] for item in items if item.lastgroup}
     if "other" in options:
         message = "the options of COPY are FORMAT, HEADER, NULL, and DELIMITER with a tab, comma, semicolon or |"
         raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, message)

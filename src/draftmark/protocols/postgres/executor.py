@@ -18,14 +18,15 @@ from draftmark.catalog.schema import TableSchema
 from draftmark.concurrency.fair_share import ResultT
 from draftmark.concurrency.query_budget import QueryBudget
 from draftmark.concurrency.request_priority import PriorityRequest
-from draftmark.errors import DraftmarkError
-from draftmark.gateway.api import Gateway, PreparedInsert
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import Gateway, PreparedInsert, QueryRequest
 from draftmark.gateway.long_statements import run_sql_work
 from draftmark.process.formats import get_active_formats
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
+from draftmark.protocols.postgres.catalog.constant_queries import SPECIAL_VALUE
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_relations
-from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, reads_only_catalog
+from draftmark.protocols.postgres.catalog.routing import Route, choose_route, is_plain_table_query
 from draftmark.protocols.postgres.connection import PostgresConnection
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.parameter_types import bind_placeholders, complete_oids, find_explicit_oids
@@ -34,6 +35,7 @@ from draftmark.protocols.postgres.settings import IDEMPOTENCY_KEY_SETTING, Setti
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
 from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
+from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.sql.parsing.statements import Statement as ParsedStatement
 from draftmark.sql.parsing.statements import list_read_names
@@ -44,6 +46,11 @@ QUERY_KEYWORDS = ("select", "with", "values")
 
 _PROBE_ALIASES = (") AS CXTMPTAB_COUNT", ") AS CXTMPTAB_RANGE")
 _PROBED_QUERY = re.compile(r".*? FROM \((.*)\)", re.DOTALL)
+_VIEW_DEFINITION_REFERENCE = re.compile("views|viewdef", re.IGNORECASE)
+# With these, the planner refuses the functions, types and syntax that only the catalog engine has.
+_UNPLANNED_CODES = (ErrorCode.UNSUPPORTED, ErrorCode.SYNTAX_ERROR, ErrorCode.UNKNOWN_COLUMN, ErrorCode.UNKNOWN_TABLE)
+# By the index of a parameter. The sample 1 may be invalid, as in 1 / ($1 - 1) or for a NUMERIC(3, 3).
+_OTHER_SAMPLES: tuple[Callable[[int], str], ...] = (lambda index: str(index + 2), lambda _: "0")
 
 
 class _RowList(list[Sequence[Any]]):
@@ -79,7 +86,7 @@ class Executor:
     async def parse_statement(self, statement: Statement, literals: Sequence[str]) -> ParsedStatement | None:
         """Return None for a catalog query."""
         sql = statement.bind_parameters(literals)
-        if await self._is_catalog_query(statement):
+        if await self._choose_route(statement) is not Route.GATEWAY:
             return None
         return await self.run_sql_work(partial(parse_statement, sql), len(sql))
 
@@ -88,11 +95,13 @@ class Executor:
     ) -> Result:
         self._settings.has_query = True
         sql = statement.bind_parameters(literals)
-        if await self._is_catalog_query(statement):
-            response = await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), False)
-            self._apply_effects(response)
-            return self._hold_result(Result("SELECT", response.columns, response.decode_rows()))
-        request = msgspec.structs.replace(self._settings.request, sql=sql)
+        if (route := await self._choose_route(statement)) is not Route.GATEWAY:
+            typed_sql = statement.bind_parameters(_add_casts(literals, oids))
+            if route is Route.CATALOG or not await self._can_plan_query(sql):
+                response = await self._query_catalog(typed_sql, False)
+                self._apply_effects(response)
+                return self._hold_result(Result("SELECT", response.columns, response.decode_rows()))
+        request = self._create_request(sql)
         if await self._needs_exact_size(statement, sql):
             request = msgspec.structs.replace(request, mode="exact")
         # As in PostgreSQL, DDL outlives its client, unless it could discard what that client writes next.
@@ -100,6 +109,8 @@ class Executor:
         watch = self._connection.watch_disconnect(self._backend.cancel_statement) if needs_client else nullcontext()
         with watch, PriorityRequest():
             answer = await self._gateway.execute_statement(request, self._backend.user)
+        if route is Route.GENERATED_ROWS:  # No watermark or interval applies.
+            return self._hold_result(dataclasses.replace(convert_answer(answer, False), notices=[]))
         if statement.keyword in QUERY_KEYWORDS:
             return self._hold_result(convert_answer(answer, self._has_answer_columns(statement)))
         return Result(answer.command, [describe_field(field) for field in answer.table.schema], answer.table)
@@ -108,7 +119,7 @@ class Executor:
         self, statement: Statement, literals: Sequence[str], values_digest: bytes
     ) -> PreparedInsert:
         self._settings.has_query = True
-        request = msgspec.structs.replace(self._settings.request, sql=statement.bind_parameters(literals))
+        request = self._create_request(statement.bind_parameters(literals))
         with self._connection.watch_disconnect(self._backend.cancel_statement):
             insert = await self._gateway.prepare_insert(request, self._backend.user)
         if not literals or get_active_formats().messages < 2:  # Release 0.5.0 hashes the text with its typed literals.
@@ -139,22 +150,25 @@ class Executor:
     async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
         """Return the parameter types and the result columns."""
         try:
-            return await self._describe_with_samples(statement, oids, has_distinct_numbers=False)
+            return await self._describe_with_samples(statement, oids, None)
         except DraftmarkError as error:
-            if oids and not error.retryable:  # The sample values may be the cause, as in 1 / ($1 - 1).
+            for format_number in _OTHER_SAMPLES if oids and not error.retryable else ():
                 with suppress(DraftmarkError):
-                    return await self._describe_with_samples(statement, oids, has_distinct_numbers=True)
+                    return await self._describe_with_samples(statement, oids, format_number)
             raise
 
     async def _describe_with_samples(
-        self, statement: Statement, oids: list[int], has_distinct_numbers: bool
+        self, statement: Statement, oids: list[int], format_number: Callable[[int], str] | None
     ) -> tuple[list[int], list[ResultColumn]]:
-        bind = partial(bind_placeholders, statement, oids, has_distinct_numbers)
+        bind = partial(bind_placeholders, statement, oids, format_number)
         sql, parameters = await self.run_sql_work(bind, len(oids))
         describe = partial(
             self._gateway.describe_statement, sql, self._settings.request.time_zone, self._backend.user, parameters
         )
-        if await self._is_catalog_query(statement):
+        route = await self._choose_route(statement)
+        if route is Route.CATALOG or (
+            route is Route.GENERATED_ROWS and not await self._can_plan_query(sql, parameters)
+        ):
             explicit_oids = {}
             if parameters:
                 with suppress(DraftmarkError):  # The binder reads only the queries without a catalog table or function.
@@ -166,7 +180,9 @@ class Executor:
         schema, bound_indices = await describe()
         oids = complete_oids(oids, parameters, {})
         if statement.keyword in QUERY_KEYWORDS:
-            return oids, describe_answer(schema, bound_indices, self._has_answer_columns(statement))
+            return oids, describe_answer(
+                schema, bound_indices, route is Route.GATEWAY and self._has_answer_columns(statement)
+            )
         return oids, [describe_field(field) for field in schema]
 
     def _has_answer_columns(self, statement: Statement) -> bool:
@@ -193,10 +209,28 @@ class Executor:
         weakref.finalize(rows, self._result_holder.release_bytes, size_bytes)
         return result
 
-    async def _is_catalog_query(self, statement: Statement) -> bool:
+    def _create_request(self, sql: str) -> QueryRequest:
+        """A request has one clock, so a statement that calls statement_timestamp() does not get the transaction's."""
+        request, now = self._settings.request, self._settings.transaction_time
+        if now is None or request.now or "statement_timestamp" in sql.lower():
+            return msgspec.structs.replace(request, sql=sql)
+        return msgspec.structs.replace(request, sql=sql, now=now)
+
+    async def _choose_route(self, statement: Statement) -> Route:
         if statement.keyword not in QUERY_KEYWORDS or is_plain_table_query(statement):
-            return False
-        return await self.run_sql_work(partial(reads_only_catalog, statement), sum(map(len, statement.fragments)))
+            return Route.GATEWAY
+        return await self.run_sql_work(partial(choose_route, statement), sum(map(len, statement.fragments)))
+
+    async def _can_plan_query(self, sql: str, parameters: Parameters = None) -> bool:
+        try:
+            await self._gateway.describe_statement(
+                sql, self._settings.request.time_zone, self._backend.user, parameters
+            )
+        except DraftmarkError as error:
+            if error.code in _UNPLANNED_CODES or SPECIAL_VALUE.search(sql):
+                return False
+            raise
+        return True
 
     async def _query_catalog(self, sql: str, is_description: bool) -> CatalogResponse:
         backend = self._backend
@@ -204,8 +238,9 @@ class Executor:
         backends = self._registry.list_backends(backend.user) if is_activity_needed else []
         grants = backend.user.grants if backend.user.role == "restricted" else None
         tables = await self._gateway.list_tables(backend.user)
+        relations, definitions = describe_relations(tables, await self._gateway.list_views(backend.user), grants)
         variables = {
-            "relations": describe_relations(tables, await self._gateway.list_views(backend.user), grants),
+            "relations": relations,
             "settings": [{"name": name, "setting": value} for name, value in self._settings.values.items()],
             "session": {
                 "pid": backend.process_id,
@@ -219,8 +254,9 @@ class Executor:
             ],
         }
         encoded = {name: msgspec.json.encode(value).decode() for name, value in variables.items()}
+        request, definitions = self._create_request(sql), definitions if _VIEW_DEFINITION_REFERENCE.search(sql) else {}
         return await self._engine.run_query(
-            CatalogRequest(sql, encoded, self._settings.request.time_zone, is_description), backend.user.name
+            CatalogRequest(sql, encoded, request.time_zone, is_description, request.now, definitions), backend.user.name
         )
 
     def _apply_effects(self, response: CatalogResponse) -> None:

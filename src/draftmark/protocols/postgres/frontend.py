@@ -68,6 +68,7 @@ class Close:
 
 
 SYNC, FLUSH, CLOSE, TERMINATE, QUERY, PASSWORD = b"S", b"H", b"C", b"X", b"Q", b"p"
+COPY_TYPES = (b"d", b"c", b"f")  # CopyData, CopyDone and CopyFail.
 REQUEST_TYPES = (b"Q", b"P", b"B", b"D", b"E", b"C")
 Request = SimpleQuery | Parse | Bind | Describe | Execute | Close
 

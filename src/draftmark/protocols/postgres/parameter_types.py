@@ -1,6 +1,6 @@
 """The types of the parameters that a client leaves to the server, and stand-ins for their values."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from sqlglot import exp
 
@@ -22,13 +22,13 @@ _COMPARISONS = (exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE)
 
 
 def bind_placeholders(
-    statement: Statement, oids: Sequence[int], has_distinct_numbers: bool = False
+    statement: Statement, oids: Sequence[int], format_number: Callable[[int], str] | None = None
 ) -> tuple[str, dict[str, UntypedParameter]]:
     """Return the SQL to describe, and the parameters that it still has. A text is bound as a string literal.
 
-    Every number is 1, or with `has_distinct_numbers` they ascend from 2.
+    Every number is 1, or `format_number` of its index.
     """
-    numbers = [str(index + 2) if has_distinct_numbers else None for index in range(len(oids))]
+    numbers = [format_number(index) if format_number else None for index in range(len(oids))]
     literals, parameters = list(map(format_placeholder, oids, numbers)), {}
     for index in set(statement.parameter_indices):
         if literals[index] == "NULL":

@@ -34,6 +34,17 @@ class Result:
     more_rows: AsyncIterator[pa.Table] | None = None  # Of a streamed result.
     is_interrupted: bool = False
 
+    def adopt_columns(self, columns: Sequence[ResultColumn]) -> bool:
+        """Return whether the rows can be sent as `columns`. A NUMERIC parameter of over 38 digits becomes a double."""
+        if not self.columns or columns == self.columns:
+            return True
+        is_compatible = len(columns) == len(self.columns) and all(
+            actual == described or (actual, described.oid) == (ResultColumn(described.name, Oid.FLOAT8), Oid.NUMERIC)
+            for actual, described in zip(self.columns, columns, strict=True)
+        )
+        self.columns = columns if is_compatible else self.columns
+        return is_compatible
+
     async def load_more_rows(self) -> bool:
         """Replace `rows` with the next ones. Return False, and free the rows, if there are none."""
         if self.is_interrupted:

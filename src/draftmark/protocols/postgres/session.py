@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Awaitable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from functools import partial
 from itertools import zip_longest
 from typing import Any
@@ -121,6 +122,8 @@ class Session:
                 await self._send_ready()
             elif message_type == frontend.FLUSH:
                 await self._connection.flush()
+            elif message_type in frontend.COPY_TYPES:
+                continue  # A client may send them before it sees that its COPY FROM was refused.
             elif message_type not in frontend.REQUEST_TYPES:
                 raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}")
             elif message_type == frontend.QUERY and not is_skipping:
@@ -363,7 +366,7 @@ class Session:
             if portal.result is None:
                 portal.result = await self._run_statement(portal.prepared.statement, portal)
                 described = portal.prepared.described_columns
-                if described is not None and described != portal.result.columns and portal.result.columns:
+                if described is not None and not portal.result.adopt_columns(described):
                     # The client would decode the rows by the description that it has cached.
                     raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
             result = portal.result
@@ -428,6 +431,8 @@ class Session:
 
     async def _run_statement(self, statement: Statement, portal: _Portal) -> Result:
         keyword = statement.keyword
+        if self._transaction.is_in_block or portal.is_in_implicit_block or keyword in ("begin", "start"):
+            self._settings.transaction_time = self._settings.transaction_time or datetime.now(UTC)
         if commands.is_session_command(statement):
             sql = statement.bind_parameters(portal.literals)
             if keyword in ("commit", "end") and self._transaction.inserts and not self._transaction.is_failed:

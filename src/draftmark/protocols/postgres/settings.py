@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import datetime
 from functools import partial
 from typing import NamedTuple
 
@@ -167,6 +168,7 @@ class Settings:
         """Only the quotas are taken from `user_settings`, for SHOW. The gateway enforces the current ones."""
         self.has_query = False  # Whether the current transaction has run one.
         self.has_savepoint = False
+        self.transaction_time: datetime | None = None  # The value of now(), if the transaction has several statements.
         self._defaults = {setting.name: setting.default for setting in _SETTINGS.values()}
         self._defaults |= {name: value for name, value in user_settings if name in QUOTA_NAMES}
         self._session_values = dict(self._defaults)
@@ -236,6 +238,7 @@ class Settings:
 
     def end_transaction(self) -> None:
         self.has_query = self.has_savepoint = False
+        self.transaction_time = None
         initial_values = {READ_ONLY_SETTING: self._session_values[f"default_{READ_ONLY_SETTING}"]}
         if self._local_values != initial_values:
             self._local_values = initial_values

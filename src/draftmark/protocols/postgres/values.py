@@ -85,7 +85,7 @@ def _encode_binary(value: Any, oid: int) -> bytes:
         header = struct.pack(">iiI", bool(value), None in value, ELEMENT_OIDS[oid]) + dimensions
         return header + b"".join(encode_field(element, ELEMENT_OIDS[oid], True, UTC) for element in value)
     if oid == Oid.NUMERIC:
-        return _encode_numeric(Decimal(value))
+        return _encode_numeric(Decimal(repr(value) if isinstance(value, float) else value))
     if isinstance(value, bool):
         return bytes([value])
     if isinstance(value, datetime):
@@ -103,6 +103,8 @@ def _encode_binary(value: Any, oid: int) -> bytes:
 
 def _encode_numeric(value: Decimal) -> bytes:
     """The form is: digit count, weight of the first digit, sign, display scale, then digits in base 10,000."""
+    if not value.is_finite():
+        return struct.pack(">hhHh", 0, 0, 0xC000 if value.is_nan() else 0xD000 if value > 0 else 0xF000, 0)
     integer, _, fraction = format(value.copy_abs(), "f").partition(".")
     integer_count, fraction_count = -(-len(integer) // 4), -(-len(fraction) // 4)
     text = integer.zfill(4 * integer_count) + fraction.ljust(4 * fraction_count, "0")

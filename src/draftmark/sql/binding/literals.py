@@ -161,6 +161,12 @@ def convert_wall_clock(local_us: int, time_zone: str) -> int:
     return int(convert_time_zone(np.array([local_us]), time_zone, is_from_local=True)[0])
 
 
+def _is_wall_clock(local_us: int, utc_us: int, time_zone: str) -> bool:
+    """A repeated hour has two instants, and a skipped hour only that of `convert_wall_clock`."""
+    is_shown = convert_time_zone(np.array([utc_us]), time_zone)[0] == local_us
+    return bool(is_shown) or utc_us == convert_wall_clock(local_us, time_zone)
+
+
 def parse_timestamp(text: str, sql_type: SqlType, session_zone: str) -> int:
     """Parse a date or timestamp with the year first. A TIMESTAMPTZ without a zone is read in `session_zone`."""
     time_zone = session_zone if sql_type is SqlType.TIMESTAMPTZ else "UTC"
@@ -199,7 +205,7 @@ def parse_timestamp(text: str, sql_type: SqlType, session_zone: str) -> int:
     if sql_type is SqlType.TIMESTAMPTZ:
         return utc_us
     # PostgreSQL discards the zone of a TIMESTAMP, whereas ingest applies it. JDBC adds the session's to parameters.
-    if utc_us != local_us and utc_us != convert_wall_clock(local_us, session_zone):
+    if utc_us != local_us and not _is_wall_clock(local_us, utc_us, session_zone):
         raise build_invalid_error(
             f'the TIMESTAMP "{text}" has a time zone; cast the text to TIMESTAMPTZ to apply the zone, or remove it'
         )

@@ -118,7 +118,9 @@ def _read_column_type(reader: TokenReader, name: str) -> Column:
             hint = f"use NUMERIC(p, s) with 1 <= p <= {MAX_NUMERIC_PRECISION} and 0 <= s <= p, or DOUBLE PRECISION"
             raise build_unsupported_error(construct, hint)
         return Column(name, column_type, precision=precision, scale=scale)
-    is_lossless = type_name + suffix in ("timestamp(6)", "timestamptz(6)", "float(53)")
+    if type_name == "float" and len(modifiers) == 1 and 1 <= modifiers[0] <= 53:  # The bits of the significand.
+        return Column(name, ColumnType.REAL if modifiers[0] <= 24 else ColumnType.DOUBLE)
+    is_lossless = type_name + suffix in ("timestamp(6)", "timestamptz(6)")
     if modifiers and not is_lossless and not (column_type is ColumnType.TEXT and len(modifiers) == 1):
         raise build_unsupported_error(construct)
     has_time_zone = type_name == "timestamptz"

@@ -10,10 +10,11 @@ from draftmark.catalog.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE
 from draftmark.sql.binding.functions import Clock, build_function
+from draftmark.sql.binding.parameters import UntypedParameter
 from draftmark.sql.binding.select_clauses import BoundSelect
 from draftmark.sql.expressions import Constant, SqlType, build_invalid_error
 from draftmark.sql.parsing.statements import Insert, InsertTarget, Select
-from draftmark.sql.parsing.syntax import Literal, Operation
+from draftmark.sql.parsing.syntax import Literal, Operation, Star
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.plan import SelectPlan
 
@@ -37,13 +38,21 @@ def _find_target(statement: Insert, schema: TableSchema) -> InsertTarget:
 def bind_insert(statement: Insert, schema: TableSchema) -> Select:
     """Return the query whose outputs have the names and types of the columns that `statement` fills."""
     target, query = _find_target(statement, schema), statement.select.query
+    casts = [tuple(map(Literal, _list_cast_arguments(column))) for column in target.columns]
     if statement.is_values and query.source:  # The values of one column need no common type.
-        casts = [tuple(map(Literal, _list_cast_arguments(column))) for column in target.columns]
         rows = tuple(
             (*(Operation("cast", (node, *cast)) for node, cast in zip(row, casts, strict=False)), *row[len(casts) :])
             for row in query.source.rows
         )
         query = msgspec.structs.replace(query, source=msgspec.structs.replace(query.source, rows=rows))
+    else:  # As in PostgreSQL, a parameter that is a whole output has its column's type.
+        items = list(query.items)
+        for index, (item, cast) in enumerate(zip(query.items, casts, strict=False)):
+            if isinstance(item.node, Star):
+                break
+            if isinstance(item.node, Literal) and isinstance(item.node.value, UntypedParameter):
+                items[index] = msgspec.structs.replace(item, node=Operation("cast", (item.node, *cast)))
+        query = msgspec.structs.replace(query, items=tuple(items))
     return Select(statement.select.table_name, query, target=target)
 
 

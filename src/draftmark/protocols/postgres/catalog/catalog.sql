@@ -4,8 +4,8 @@
 CREATE VIEW user_relations AS SELECT unnest(getvariable('relations'), max_depth := 2);
 CREATE MACRO lookup_oid(items, key) AS items[list_position(list_transform(items, lambda item__: item__.oid), key)];
 CREATE MACRO lookup_name(items, key) AS items[list_position(list_transform(items, lambda item__: item__.name), key)];
-CREATE VIEW user_tables AS SELECT * FROM user_relations WHERE definition IS NULL;
-CREATE VIEW user_views AS SELECT * FROM user_relations WHERE definition IS NOT NULL;
+CREATE VIEW user_tables AS SELECT * FROM user_relations WHERE is_view IS NULL;
+CREATE VIEW user_views AS SELECT *, lookup_view_definition(oid) AS definition FROM user_relations WHERE is_view;
 CREATE VIEW user_columns AS
 SELECT r.oid AS relation_oid, r.name AS relation_name, unnest(r.columns, max_depth := 2) FROM user_relations r;
 
@@ -79,7 +79,7 @@ CREATE VIEW pg_class AS
 SELECT oid, name AS relname, 2200::BIGINT AS relnamespace, 0::BIGINT AS reltype, 0::BIGINT AS reloftype,
   10::BIGINT AS relowner, 2::BIGINT AS relam, oid AS relfilenode, 0::BIGINT AS reltablespace, 0 AS relpages,
   -1::REAL AS reltuples, 0::BIGINT AS reltoastrelid, false AS relhasindex, false AS relisshared,
-  'p' AS relpersistence, if(definition IS NULL, 'r', 'v') AS relkind,
+  'p' AS relpersistence, if(is_view, 'v', 'r') AS relkind,
   len(columns)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
@@ -201,7 +201,7 @@ CREATE MACRO pg__pg_type_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_collation_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_relation_is_publishable(object_oid) AS false;
 CREATE MACRO pg__pg_advisory_unlock_all() AS '';
-CREATE MACRO pg__pg_get_viewdef(a, b := NULL) AS lookup_oid(getvariable('relations'), pg__regclass_oid(a)).definition;
+CREATE MACRO pg__pg_get_viewdef(a, b := NULL) AS lookup_view_definition(pg__regclass_oid(a));
 CREATE MACRO pg__pg_size_pretty(size_bytes) AS format_bytes(size_bytes::BIGINT);
 
 -- Only the privilege to read is reported. A table without any grant looks like one that does not exist.
@@ -243,8 +243,8 @@ CREATE VIEW "information_schema.schemata" AS
 SELECT pg__current_database() AS catalog_name, nspname AS schema_name, 'draftmark' AS schema_owner FROM pg_namespace;
 CREATE VIEW "information_schema.tables" AS
 SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
-  if(definition IS NULL, 'BASE TABLE', 'VIEW') AS table_type,
-  if(definition IS NULL, 'YES', 'NO') AS is_insertable_into, 'NO' AS is_typed
+  if(is_view, 'VIEW', 'BASE TABLE') AS table_type,
+  if(is_view, 'NO', 'YES') AS is_insertable_into, 'NO' AS is_typed
 FROM user_relations;
 CREATE VIEW "information_schema.columns" AS
 SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, relation_name AS table_name,

@@ -1,8 +1,9 @@
 """Answers a SELECT of constants with the planner, so that an expression has one value with and without a table."""
 
 import re
-import time
+from datetime import UTC, datetime
 
+from draftmark.catalog.ticks import convert_to_microseconds
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse
 from draftmark.protocols.postgres.data_rows import describe_field
@@ -17,18 +18,20 @@ from draftmark.sql.planning.planner import plan_select
 
 _MAX_SQL_LENGTH = 10_000  # Bounds the work, which runs in the gateway.
 # Input that PostgreSQL accepts and that no column can hold.
-_SPECIAL_VALUE = re.compile(r"'(?:nan|[-+]?inf(?:inity)?|epoch)'", re.IGNORECASE)
+SPECIAL_VALUE = re.compile(r"'(?:nan|[-+]?inf(?:inity)?|epoch)'", re.IGNORECASE)
 
 
 def answer_constant_query(request: CatalogRequest) -> CatalogResponse | None:
     """Return None if the query needs a catalog table, or a function or type that only the catalog database has."""
-    if len(request.sql) > _MAX_SQL_LENGTH or _SPECIAL_VALUE.search(request.sql):
+    if len(request.sql) > _MAX_SQL_LENGTH or SPECIAL_VALUE.search(request.sql):
         return None
     try:
         statement = parse_uncached_statement(request.sql)
         if not isinstance(statement, Select) or statement.query.source:
             return None
-        plan = plan_select(statement, None, time.time_ns() // 1000, request.time_zone)
+        plan = plan_select(
+            statement, None, convert_to_microseconds(request.now or datetime.now(UTC)), request.time_zone
+        )
         if plan.stage != Stage(None, plan.stage.outputs, plan.stage.names):
             return None
         columns, row = [], []

@@ -29,7 +29,7 @@ _VARIABLE_TYPES = {
     "types": '[{"oid": "BIGINT", "name": "TEXT", "sql_name": "TEXT", "size": "SMALLINT", "category": "TEXT", '
     '"element": "BIGINT", "array_oid": "BIGINT"}]',
     "relations": '[{"oid": "BIGINT", "name": "TEXT", "is_readable": "BOOLEAN", '
-    '"definition": "TEXT", "input_oids": ["BIGINT"], '
+    '"is_view": "BOOLEAN", "input_oids": ["BIGINT"], '
     '"columns": [{"name": "TEXT", "number": "SMALLINT", "type": "BIGINT", "modifier": "INTEGER", '
     '"not_null": "BOOLEAN", "expression": "TEXT"}]}]',
     "settings": '[{"name": "TEXT", "setting": "TEXT"}]',
@@ -74,6 +74,7 @@ class CatalogDatabase:
         duckdb.set_default_connection(self._connection)  # Type conversion would otherwise open a second database.
         self._variables: dict[str, str] = {}
         self._time_zone = ""
+        self._view_definitions: dict[int, str] = {}
         self._response = CatalogResponse()
         self._set_variables({name: "null" for name in _VARIABLE_TYPES} | {"types": _describe_types()})
         for name, function, parameters, result_type in (
@@ -81,6 +82,11 @@ class CatalogDatabase:
             ("record_signal", self._record_signal, ["INTEGER", "VARCHAR"], "BOOLEAN"),
         ):
             self._connection.create_function(name, function, parameters, result_type, side_effects=True)  # type: ignore
+        signature: Any = (["BIGINT"], "VARCHAR")
+        null_handling: Any = "special"  # The function may return NULL.
+        self._connection.create_function(
+            "lookup_view_definition", self._get_view_definition, *signature, null_handling=null_handling
+        )
         self._connection.execute(files(__package__).joinpath("catalog.sql").read_text())
         self._translator = Translator(
             self._list_names("SELECT table_name FROM information_schema.tables"),
@@ -96,6 +102,7 @@ class CatalogDatabase:
 
     def run_query(self, request: CatalogRequest) -> CatalogResponse:
         response = self._response = CatalogResponse()
+        self._view_definitions = request.view_definitions
         try:
             self._set_variables(request.variables)
             if request.time_zone != self._time_zone:
@@ -119,6 +126,9 @@ class CatalogDatabase:
             if self._variables.get(name) != value:
                 self._connection.execute(f"SET VARIABLE {name} = from_json(?, '{_VARIABLE_TYPES[name]}')", [value])
                 self._variables[name] = value
+
+    def _get_view_definition(self, oid: int) -> str | None:
+        return self._view_definitions.get(oid)
 
     def _record_setting(self, name: str, value: str, is_local: bool) -> str:
         self._response.changed_settings.append((name, value, is_local))

@@ -34,6 +34,8 @@ class CatalogRequest(msgspec.Struct):
     variables: dict[str, str]  # JSON, by the names that catalog.sql reads with getvariable.
     time_zone: str
     is_description: bool
+    now: datetime | None = None
+    view_definitions: dict[int, str] = {}  # By OID. The database would keep several copies of a variable.
 
 
 class CatalogResponse(msgspec.Struct):
@@ -63,8 +65,11 @@ def encode_frame(message: CatalogRequest | CatalogResponse) -> bytes:
 
 def describe_relations(
     tables: Sequence[TableSchema], views: Sequence[ViewDefinition], grants: Grants | None
-) -> list[dict[str, Any]]:
-    """An OID derives from the relation's id, so that it is the same on every gateway and after others are dropped."""
+) -> tuple[list[dict[str, Any]], dict[int, str]]:
+    """Return the relations, and the text of each view by its OID.
+
+    An OID derives from the relation's id, so that it is the same on every gateway and after others are dropped.
+    """
     relations: dict[int, dict[str, Any]] = {}
     oids_by_id, views_by_id = {}, {view.view_id: view for view in views}
     schemas = [*tables, *(TableSchema(view.name, view.columns, view.view_id) for view in views)]
@@ -88,5 +93,5 @@ def describe_relations(
         oids_by_id[table.table_id] = oid
     for view_id, view in views_by_id.items():
         input_oids = [oids_by_id[each.relation_id] for each in view.bindings if each.relation_id in oids_by_id]
-        relations[oids_by_id[view_id]] |= {"is_readable": True, "definition": view.sql, "input_oids": input_oids}
-    return list(relations.values())
+        relations[oids_by_id[view_id]] |= {"is_readable": True, "is_view": True, "input_oids": input_oids}
+    return list(relations.values()), {oids_by_id[view.view_id]: view.sql for view in views}

@@ -1,6 +1,7 @@
 """Decides whether a query reads a user table."""
 
 import re
+from enum import Enum, auto
 
 from sqlglot import exp
 
@@ -81,16 +82,32 @@ def _has_non_integer_step(series: exp.GenerateSeries) -> bool:
     return step is not None and not step.is_int
 
 
-def reads_only_catalog(statement: Statement) -> bool:
+class Route(Enum):
+    GATEWAY = auto()
+    CATALOG = auto()
+    GENERATED_ROWS = auto()  # Without a table: the gateway if it can plan the query, and otherwise the catalog.
+
+
+def _is_constant_list(tree: exp.Expr) -> bool:
+    """Return whether `tree` is a SELECT without a clause, subquery, aggregate or window."""
+    if not isinstance(tree, exp.Select) or any(value for key, value in tree.args.items() if key != "expressions"):
+        return False
+    return not any(each.find(exp.Select, exp.Values, exp.AggFunc, exp.Window) for each in tree.expressions)
+
+
+def choose_route(statement: Statement) -> Route:
     """As in PostgreSQL, pg_catalog precedes public: a user table named pg_* must be qualified."""
     try:
         tree = parse_template(statement)
     except PostgresError as error:
         if error.state is SqlState.PROGRAM_LIMIT_EXCEEDED and _CATALOG_REFERENCE.search(_remove_strings(statement)):
             raise
-        return False  # The gateway reports the syntax error or the exceeded limit.
+        return Route.GATEWAY  # It reports the syntax error or the exceeded limit.
     if not (tables := list_relations(tree)):
-        return not any(map(_has_non_integer_step, tree.find_all(exp.GenerateSeries)))
-    return all(
+        if any(map(_has_non_integer_step, tree.find_all(exp.GenerateSeries))):
+            return Route.GATEWAY
+        return Route.CATALOG if _is_constant_list(tree) else Route.GENERATED_ROWS
+    reads_only_catalog = all(
         table.db.lower() in CATALOG_SCHEMAS if table.db else table.name.lower().startswith("pg_") for table in tables
     )
+    return Route.CATALOG if reads_only_catalog else Route.GATEWAY
