@@ -10,10 +10,10 @@ from draftmark.protocols.postgres.results import convert_answer
 @pytest.mark.parametrize(
     ("cells", "expected"),
     [
-        ([(True, False, True), (True, True, True)], "within 0 of its estimate, except in 1 rows where"),
-        ([("a", None, None), ("b", "b", "b")], "within 0 of its estimate, except in 1 rows where"),
-        ([(2.0, None, None), (None, 1.0, 3.0), (5.0, 4.0, 8.0)], "within 3 of its estimate, except in 2 rows where"),
-        ([(2.0, 1.0, float("inf")), (5.0, 4.0, 5.0)], "within 1 of its estimate, except in 1 rows where"),
+        ([(True, False, True), (True, True, True)], "undecided in 1 rows, and elsewhere at most 0 from"),
+        ([("a", None, None), ("b", "b", "b")], "undecided in 1 rows, and elsewhere at most 0 from"),
+        ([(2.0, None, None), (None, 1.0, 3.0), (5.0, 4.0, 8.0)], "undecided in 2 rows, and elsewhere at most 3 from"),
+        ([(2.0, 1.0, float("inf")), (5.0, 4.0, 5.0)], "undecided in 1 rows, and elsewhere at most 1 from"),
         ([(None, None, None), (5.0, 3.0, 5.0)], "within 2 of its estimate."),
     ],
 )

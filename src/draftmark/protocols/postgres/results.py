@@ -139,7 +139,7 @@ def _describe_distance(estimates: pa.Array, lows: pa.Array, highs: pa.Array) -> 
     values, *limits = (convert_to_floats(each.filter(is_open)) for each in (estimates, lows, highs))
     with np.errstate(invalid="ignore"):
         distances = np.abs(np.array(limits) - values).max(axis=0)
-    description = f"is within {distances[np.isfinite(distances)].max(initial=0.0):.17g} of its estimate"
+    distance = distances[np.isfinite(distances)].max(initial=0.0)
     if undecided_count := np.count_nonzero(~np.isfinite(distances)):
-        description += f", except in {undecided_count} rows where it is undecided"
-    return description
+        return f"is undecided in {undecided_count} rows, and elsewhere at most {distance:.17g} from its estimate"
+    return f"is within {distance:.17g} of its estimate"
