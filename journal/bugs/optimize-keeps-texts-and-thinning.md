@@ -7,6 +7,7 @@
 | A deleted text stayed in the plan for new rows. | A renewed plan can copy the dictionaries of its predecessor, but recorded the current deletion count. | It records that of its predecessor. |
 | It stayed in the plan of a keyed table's replaced rows. | That plan outlived all of its rows. | It is removed once the rows that it was made from are dropped. |
 | A settled table stayed thin after the budget was raised. | Its files counted as settled, whatever budget they had. | Plans record their bytes per row, as files do, and sums inherit the lowest. One with a quarter less than today's is made again. |
+| It returned at once for a table that an earlier release had settled, perhaps wrongly. | Nothing recorded the release. | A plan records the active message version, and one with a lower version is made again. |
 
 **Cost.** The replaced table makes a new plan after a fold.
 

@@ -4,9 +4,10 @@ import pyarrow as pa
 
 from draftmark.catalog.replaced_rows import get_replaced_table_id
 from draftmark.cluster.admin import update_settings
-from draftmark.controller import training_policy
+from draftmark.controller import training, training_policy
 from draftmark.controller.view import ModelKind, PlanFit
 from draftmark.model.fitting.messages import decode_plan
+from draftmark.process.formats import FORMATS
 from draftmark.storage.model_transfer import FileDownload
 from tests.keys.feed import run_feed
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_until
@@ -91,6 +92,24 @@ def test_optimize_restores_a_table_that_a_low_budget_has_thinned(tmp_path):
             return await optimize_table(16 * 10**9) > 0.9 * full_bytes
 
         await wait_until(is_restored)
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_optimize_fits_a_table_again_that_an_earlier_release_has_settled(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def optimize_table():
+            await cluster.views.optimize_table(schema, TIMEOUT_S)
+            (model,) = (await cluster.read_manifest()).tables[schema.table_id].models
+            assert model.kind is ModelKind.SETTLED
+            return model.file.digest
+
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 20_000)
+        with monkeypatch.context() as patch:
+            patch.setattr(training, "get_active_formats", lambda: FORMATS[3])
+            old_digest = await optimize_table()
+        assert old_digest != await optimize_table() == await optimize_table()
 
     run_scenario(tmp_path, scenario, node_count=1)
 

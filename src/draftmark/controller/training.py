@@ -130,12 +130,17 @@ class _RunningJob:
             sizes = request.table_row_count, len(request.schema.columns), result.window_row_count
             deletion_count = request.schema.deletion_count
             plan = PlanRecord(result.file, request.rows.end.tick, *sizes, result.max_window_row_count, deletion_count)
-            plan = replace(plan, max_row_bytes=request.max_bytes and request.max_bytes / request.table_row_count)
+            max_row_bytes = request.max_bytes and request.max_bytes / request.table_row_count
+            plan = replace(plan, max_row_bytes=max_row_bytes, message_version=get_active_formats().messages)
             if previous := self.job.plan:  # The new plan may have its dictionaries.
                 count = table.plan.deletion_count if table.plan and table.plan.file.digest == previous.digest else 0
                 plan = replace(plan, deletion_count=count)
             if self.job.kind is JobKind.PLAN:
                 return replace(table, plan=plan)
+            if table.settled_plan and table.settled_plan.file.digest == plan.file.digest:
+                # A small table's plan is deterministic, so the files of the previous one would count as settled.
+                models = (replace(each, kind=min(each.kind, ModelKind.WINDOW)) for each in table.models)
+                table = replace(table, models=tuple(models))
             # After OPTIMIZE TABLE, no file should have a deleted value.
             has_deleted_values = table.plan and table.plan.deletion_count < deletion_count
             return replace(table, settled_plan=plan, plan=None if has_deleted_values else table.plan)
@@ -401,8 +406,8 @@ class Trainer:
         retries, max_bytes = self._tables[schema.table_id].retries, self._byte_limits.get(schema.table_id)
         row_limits = {kind: each.get_max_row_count(time.monotonic()) for kind, each in retries.items()}
         can_subtract = retries[JobKind.SUBTRACT].failure_count < 2  # Otherwise the remaining rows are fitted again.
-        can_repair = get_active_formats().messages >= 2
-        return TrainingPolicy(schema, table, cut, max_bytes, row_limits, can_subtract, self._clock.record, can_repair)
+        version = get_active_formats().messages
+        return TrainingPolicy(schema, table, cut, max_bytes, row_limits, can_subtract, self._clock.record, version)
 
     def _list_jobs(self) -> list[_RunningJob]:
         return [running for state in self._tables.values() for running in state.jobs]

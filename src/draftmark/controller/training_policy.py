@@ -77,7 +77,7 @@ class TrainingPolicy:
     max_row_counts: Mapping[JobKind, float] = field(default_factory=dict)  # Of the kinds whose larger jobs failed.
     can_subtract: bool = True
     clock: ClockRecord = field(default_factory=ClockRecord)
-    can_repair: bool = False  # Whether no node has cluster version 3, which inspects no file and builds degraded ones.
+    message_version: int = 0  # The active `Formats.messages`. Below 2, a node may inspect no file and degrade new ones.
 
     def plan_jobs(
         self, running_jobs: Sequence[TrainingJob], kinds: Collection[JobKind], optimize_tick: int = 0
@@ -119,7 +119,8 @@ class TrainingPolicy:
         if not (models := self.list_optimized_models(optimize_tick)):
             return []
         plan = self._get_settled_plan(min(optimize_tick, models[-1].rows.end.tick))
-        if not plan or self._had_lower_budget(plan):
+        # An earlier release may have fitted the same rows wrongly.
+        if not plan or self._had_lower_budget(plan) or plan.message_version < self.message_version:
             return [self._create_plan_job(JobKind.SETTLED_PLAN, models)]
         return [
             _create_job(JobKind.OPTIMIZE, group, ModelKind.SETTLED, plan.file)
@@ -249,7 +250,7 @@ class TrainingPolicy:
             model
             for model in itertools.chain(*runs)
             if model.plan_fit >= PlanFit.DEGRADED and model.kind is not ModelKind.DELTA and model.plan
-            if self.can_repair and self.table.row_count > MAX_EXACT_ROW_COUNT and not self.table.successor
+            if self.message_version >= 2 and self.table.row_count > MAX_EXACT_ROW_COUNT and not self.table.successor
         ]
         unknown = [model for model in reversed(windows) if model.plan_fit is PlanFit.UNKNOWN]
         for model in unknown[: max(MAX_INSPECTION_COUNT - sum(job.is_inspection for job in jobs), 0)]:

@@ -146,6 +146,7 @@ class PlanRecord(msgspec.Struct, frozen=True):
     deletion_count: int = 0  # The plan's dictionaries can have the values of later deletions.
     is_expired: bool = False  # The event times, sizes or texts of a window have left what the plan expects.
     max_row_bytes: float | None = None  # As in `ModelRecord`.
+    message_version: int = 0  # The active `Formats.messages` at the time. Cluster version 3 does not record it.
 
 
 class JobRecord(msgspec.Struct, frozen=True, array_like=True):
