@@ -31,7 +31,7 @@ def test_a_silent_shard_discards_only_an_unfinished_delta(has_delta_finished, ex
         request = SimpleNamespace(shard_ids=requests)
         return {"table": SimpleNamespace(request=request, task=task, get_model=lambda: model)}
 
-    topology = SimpleNamespace(refresh=mock.AsyncMock(), shards={1: SimpleNamespace(created_tick=0)})
+    topology = SimpleNamespace(refresh=mock.AsyncMock(), tables={}, shards={1: SimpleNamespace(created_tick=0)})
     collector = DeltaCollector(SimpleNamespace(topology=topology), [SimpleNamespace(run_jobs=run_jobs)], None)
     collector._close_shard = close_shard
     collector._list_deltas = lambda manifest, index, start, end, *_: set(shard_ids) - end.lagging_ticks.keys()
