@@ -16,6 +16,7 @@ from draftmark.gateway.api import QueryRequest
 from draftmark.ingest.primary_keys import find_losing_rows
 from draftmark.node import losing_rows, replacements
 from draftmark.node.replacements import ReplacementResolver
+from draftmark.replication.override import force_recovery
 from draftmark.sql.aggregation import And, RangeCondition
 from draftmark.sql.parsing.parser import parse_statement
 from draftmark.storage import shard_store
@@ -173,8 +174,10 @@ def test_many_copies_leave_space_for_other_tables(tmp_path, monkeypatch):
     asyncio.run(run_history())
 
 
-@pytest.mark.parametrize("statement", ["TRUNCATE events", "DROP TABLE events"])
-def test_statement_ends_the_wait_for_disk_space(tmp_path, monkeypatch, statement):
+@pytest.mark.parametrize(
+    ("statement", "is_recovered"), [("TRUNCATE events", False), ("TRUNCATE events", True), ("DROP TABLE events", False)]
+)
+def test_statement_ends_the_wait_for_disk_space(tmp_path, monkeypatch, statement, is_recovered):
     async def scenario(feed):
         await feed.create_table("id", "")
         await feed.run_sql("CREATE TABLE other AS SELECT 1 AS n")
@@ -186,6 +189,8 @@ def test_statement_ends_the_wait_for_disk_space(tmp_path, monkeypatch, statement
             await feed.insert_batch(0, 1000)
             result = await feed.run_sql("SELECT COUNT(*) FROM other", min_watermark=feed.watermark)
             assert (result.table[0].to_pylist(), result.status) == ([1], "complete")
+            if is_recovered:
+                await force_recovery(feed.cluster.coordinator, 0, "node-0")
             removal = asyncio.create_task(feed.run_sql(statement))
             while not removal.done():
                 request = QueryRequest("SELECT COUNT(*) FROM events", mode="model", timeout_ms=100)
@@ -193,9 +198,9 @@ def test_statement_ends_the_wait_for_disk_space(tmp_path, monkeypatch, statement
                 answer, _ = await asyncio.gather(query, asyncio.sleep(0.01), return_exceptions=True)
                 assert isinstance(answer, DraftmarkError) or answer.table[0].to_pylist() in ([0], [1000])
             await removal
-            await wait_until(have_resolutions_ended)
-        if statement.startswith("DROP"):
-            await feed.create_table("id", "")
+            if statement.startswith("DROP"):
+                await wait_until(have_resolutions_ended)
+                await feed.create_table("id", "")
         feed.rows.clear()
         await feed.insert_batch(100, 2000)
         await feed.check_totals()

@@ -351,20 +351,22 @@ class Publisher:
         def is_invalid(model: ModelRecord) -> bool:
             return any(model.rows.end.get_tick(shard.shard_id) > shard.created_tick for shard in recovered)
 
+        pending = {
+            key: schema for key, schema in schemas.items() if self._recounted_generations.get(key) != generations
+        }
+        # Until its lookups end, a keyed table has no estimates and no row count. Invalidation would cancel a TRUNCATE.
+        late_ids = {get_keyed_table_id(key) for key in pending if manifest.tables.get(key, TableView()).uncounted_start}
         tables = {
             key: self._updater.invalidate_models(schema, manifest.tables.get(key, TableView()), is_invalid)
-            for key, schema in schemas.items()
-            if self._recounted_generations.get(key) != generations
+            for key, schema in pending.items()
+            if get_keyed_table_id(key) not in late_ids
         }
         if not manifest.lagging_shards:
             with _log_retryable_errors():
                 shard_ids = [shard.shard_id for shard in recovered]
-                # A keyed table cannot be counted before its lookups, which can take long.
-                late_ids = {get_keyed_table_id(key) for key, table in tables.items() if table.uncounted_start}
-                ready = {key: table for key, table in tables.items() if get_keyed_table_id(key) not in late_ids}
-                recounted, failed = await self._recount_tables(schemas, ready, shard_ids, manifest.shard_ids, tick)
+                recounted, failed = await self._recount_tables(schemas, tables, shard_ids, manifest.shard_ids, tick)
                 self._recounted_generations |= dict.fromkeys(recounted, generations)
-                tables |= recounted | failed
+                tables = recounted | failed
                 if not (failed or late_ids):
                     self._recounted_generations.clear()
                     manifest = msgspec.structs.replace(manifest, shard_generations=generations)
