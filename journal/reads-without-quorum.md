@@ -55,16 +55,53 @@ The first design had three holes. `tests/views/test_witnesses.py` reproduced eac
 Only the first was known, by reasoning. None of the fixes uses a clock. Copying the catalog to new witnesses was rejected for the second, since a publication
 would then wait for their read of every key. The cost is two reads of etcd for each change of the catalog.
 
+## Announcements
+
+**Problem.** A witness counted a view from its copy, which precedes the write to etcd. After an outage between the two, nobody could tell whether some
+gateway had served that view, so all refused. The same held for a change of the catalog that a gateway had not loaded. Under ingest those windows recur several times a second.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Serve the copied view | After the outage, a majority read shows the previous one, and watermarks go back. |
+| The controller tells the witnesses whether its write succeeded | In the hard case it does not know. |
+| Announce beside the majority read, to save a round trip | A committed view need not be applied on a majority, whose unsynchronized reads can then miss it. |
+| **A view is announced to a witness after a majority shows it, and before it is served** | Chosen |
+
+Each gateway process announces each view to three witnesses, and waits for the first. So a witness either reports an announced view, which is safe to load and serve,
+or nobody has served one. The copy no longer counts, and no longer waits for leases. A view with other witnesses keeps the old rule, since its announcements do not reach the old ones.
+The controller announces too, and then writes `announced_tick`, which suffices for a gateway that reaches etcd and no node.
+
+A gateway loads a missing change of the catalog from a witness's copy. A table that a view lacks is empty or dropped, so the controller has a witness copy the catalog before each view, if it has changed.
+Since a cut-off gateway now follows the views, a new view no longer ends its use of the witnesses. A successful renewal of the catalog's lease does.
+
+**The price.** If a witness has a copy but no announcement, either the gateways without etcd or those without witnesses must refuse: neither side can learn what the other serves.
+It was the first, and is now the second, if every witness stops between a view's commit and `announced_tick`. Each view also costs etcd one write and one majority read more.
+
+**Measurements.** Three nodes, two gateways and three etcd members on three cores of a busy host. One client inserted and demanded views without a pause, about six a second, another
+created a table every 0.5 s, and one for each gateway sent estimates with the default timeout. Two members were stopped for 3.5 s at random times.
+
+| | Outages with refusals | Answers | Watermarks that went back |
+|---|---|---|---|
+| 0.5.0 | 2 of 8 | 2,225 | 0 |
+| With announcements | 0 of 14 | 3,324 | 0 |
+
+A query runs no new step, but one that arrives during a change of views also waits for the announcement. In three alternating pairs of that workload, the median was 16.5, 11.7 and 8.4 ms with
+announcements and 11.6, 8.7 and 8.1 without, and the p99 was 68, 42 and 26 against 46, 25 and 26. The host's load fell throughout, and the run with announcements came first in each pair, so these do not separate the cost from the drift.
+The announcement itself took a median of 0.5 ms, and at most 1.7 ms, over 41 views of an idle cluster in one process. Busy nodes will answer later.
+
 ## What remains
 
 - One witness that is down ends the answers. So this helps if etcd alone fails, and not if its hosts take nodes with them.
-- A gateway refuses throughout an outage that began between a view's copy and its own confirmation, or before it loaded a change of the catalog.
-  If gateways told a witness before they served a view, only served views would count, but every gateway would then need a node for each view.
+  To tolerate that, each view would need two witnesses, and a controller that reaches only one could no longer publish.
+- A gateway refuses throughout an outage that began between the copy of a view with new witnesses and its own confirmation, or between a witness's restart and the next view.
+  Until `finalize-upgrade`, that holds for every view.
 - Draining every witness lets the controller continue without them. If they still run, cut off from both etcd and the controller, a gateway on
   their side keeps its view and catalog for up to an hour. Without clocks, they cannot tell that from an outage of etcd.
 - The processes of a host do not share these reads. With thousands of gateway processes, the witnesses would be saturated. That was not measured.
 
 ## Details of version 0.5.0
+
+[Announcements](#announcements) have replaced the last paragraph's window.
 
 ### Without the coordinator
 

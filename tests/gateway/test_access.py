@@ -131,6 +131,13 @@ def test_query_log_covers_every_gateway_and_hides_other_users(cluster, session, 
     assert "first phrase" not in str(all_rows)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entries of all users share MAX_LOG_BYTES")
+def test_query_log_keeps_the_last_queries_of_each_of_many_users():
+    store, entries = QueryLogStore(), LogEntries({bytes([index]): [bytes(1000)] * 1000 for index in range(12)})
+    asyncio.run(store.append_entries(entries))
+    assert {len(each) for each in asyncio.run(store.read_entries(LogRequest(None))).by_user.values()} == {1000}
+
+
 def test_query_log_is_bounded_and_a_busy_user_displaces_no_other():
     async def fill_store():
         store = QueryLogStore()
