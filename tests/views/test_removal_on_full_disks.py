@@ -2,7 +2,10 @@
 
 import pytest
 
+from draftmark.catalog.schema import TableSchema
+from draftmark.controller.table_updater import _delays_removal
 from draftmark.controller.training import Trainer
+from draftmark.controller.view import TableView
 from draftmark.errors import DraftmarkError
 from draftmark.storage import model_files
 from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
@@ -52,6 +55,12 @@ def test_truncation_ends_a_deletion_that_is_stuck_for_another_cause(tmp_path, mo
 
     monkeypatch.setattr(Trainer, "lacks_space", lambda *_: False)
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+@pytest.mark.parametrize(("served_retention_us", "expected"), [(100, False), (200, True)])
+def test_models_are_given_up_only_for_rows_that_would_not_expire_otherwise(served_retention_us, expected):
+    schema, successor = TableSchema("events", (), retention_us=100), TableView(retention_us=100, retained_tick=5)
+    assert _delays_removal(schema, TableView(retention_us=served_retention_us), successor) == expected
 
 
 def test_shorter_retention_removes_a_part_of_a_model(tmp_path, monkeypatch, fill_disk):

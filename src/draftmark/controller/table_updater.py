@@ -124,7 +124,9 @@ def _get_grouping(table: TableView) -> tuple[tuple[str, ...] | None, Coarsening 
 
 def _delays_removal(schema: TableSchema, table: TableView, successor: TableView) -> bool:
     """Return whether `table` keeps deleted or expired rows until `successor` replaces it."""
-    if successor.retained_tick > table.retained_tick:
+    # Any successor can expire rows a little earlier, since its models end at other ticks.
+    has_divided_models = has_shorter_retention(schema, table) or _needs_alignment(schema, table)
+    if has_divided_models and successor.retained_tick > table.retained_tick:
         return not is_replaced_table(schema.table_id)  # Queries filter out its obsolete rows.
     is_requested = schema.deletion_count > table.deletions.count or has_shorter_retention(schema, successor)
     return is_requested and successor.deletions != table.deletions
