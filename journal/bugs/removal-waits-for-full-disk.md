@@ -26,6 +26,12 @@ chosen by size alone, so a manifest of over 256 KiB counted as a model.
 under 3%, that lasts until space is added. The copy request has one more field, which 0.5.0 ignores. The lack of space is recognized by the error's
 message, since 0.5.0 cannot decode a new code.
 
+In one run, inserts filled a disk of 300 MB that three nodes shared. A `DELETE` of the rows above a column's mean returned in 3 s, the table was `ok` again within 33 s, and
+10% was free after 63 s.
+
+The first version promoted any successor that had expired more rows than the view. A retraining for new group columns can do that too, since its models end at other
+ticks, so it would have ended the estimates for nothing.
+
 **Not changed.** A replica that has fallen behind under 2% still needs space or an empty directory: it cannot apply a deletion without the rows before
 it, and a new copy is stored beside the old one so that no failure leaves fewer copies. Nodes that share a disk still do not see each other's merges.
 
