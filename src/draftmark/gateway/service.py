@@ -95,6 +95,7 @@ from draftmark.sql.parsing.statements import (
     CatalogStatement,
     CreateTableAs,
     DeleteRows,
+    DropColumn,
     Explain,
     Insert,
     OptimizeTable,
@@ -277,7 +278,7 @@ class GatewayService:
             if isinstance(statement, Insert | CreateTableAs):
                 return await self._write_rows(statement, request, user, backlog_entry)
             if isinstance(statement, AddColumn) and statement.column.expression:
-                await self._check_added_column(statement, request, user, backlog_entry)
+                return await self._add_generated_column(statement, request, user, backlog_entry)
             return await self._execute_command(statement, request, user)
         outcome: QueryResult | str = "canceled"
         try:
@@ -584,17 +585,41 @@ class GatewayService:
                 marked[index] = replace(schema, unmodeled_columns=names)
         return marked
 
-    async def _check_added_column(
+    async def _add_generated_column(
         self, statement: AddColumn, request: QueryRequest, user: User, backlog_entry: BacklogEntry
-    ) -> None:
-        """Raise the error of an existing row for which a new generated column is undefined."""
-        user = await self._authorize_user(user, describe_command(statement)[1], _CATALOG_TIMEOUT_S)
-        await self._catalog.refresh(_CATALOG_TIMEOUT_S)
-        if (schema := self._catalog.tables.get(statement.table_name)) and alter_table(schema, statement) != schema:
-            require_owner(user, schema)
-            select = parse_statement(sql := build_check_query(schema.name, statement.column))
+    ) -> QueryResult:
+        """Raise the error of a row for which the column is undefined.
+
+        Inserts are checked only once the column exists, so a second scan covers those that arrived during the first.
+        """
+
+        async def check_rows(table_name: str) -> None:
+            select = parse_statement(sql := build_check_query(table_name, statement.column))
             assert isinstance(select, Select)
             await self._run_exact_query(select, replace(request, sql=sql, as_of=None), user, backlog_entry)
+
+        user = await self._authorize_user(user, describe_command(statement)[1], _CATALOG_TIMEOUT_S)
+        await self._catalog.refresh(_CATALOG_TIMEOUT_S)
+        schema = self._catalog.tables.get(statement.table_name)
+        if schema is None or (altered := alter_table(schema, statement)) == schema:
+            return await self._execute_command(statement, request, user)
+        require_owner(user, schema)
+        await check_rows(schema.name)
+        result = await self._execute_command(statement, request, user)
+        try:
+            await check_rows(schema.name)
+        except DraftmarkError as error:
+            try:
+                await self._catalog.refresh(_CATALOG_TIMEOUT_S)
+                current = self._catalog.tables.get(schema.name)
+                if not current or current.table_id != schema.table_id or altered.columns[-1] not in current.columns:
+                    return result  # Another statement has renamed or dropped what the scan names.
+                await self._execute_command(DropColumn(schema.name, statement.column.name), request, user)
+            except DraftmarkError:
+                message = f'column "{statement.column.name}" may remain, but its check failed: {error.message}'
+                raise DraftmarkError(error.code, message) from None
+            raise
+        return result
 
     async def _choose_main_table(
         self,
