@@ -55,7 +55,7 @@ def run_slapd(directory, tls, user_names, members_by_group, other_entries=""):
         lines += [f"TLSCertificateFile {tls.certificate_file}", f"TLSCertificateKeyFile {tls.key_file}"]
     lines += ["database mdb", f"suffix {BASE_DN}", f"directory {directory / 'data'}", "maxsize 100000000"]
     lines += ["index objectClass,uid,member,uniqueMember,memberUid eq", "access to attrs=userPassword by * auth"]
-    (config := directory / "slapd.conf").write_text("\n".join([*lines, "access to * by * read", ""]))
+    (config := directory / "slapd.conf").write_text("\n".join([*lines, "access to * by users write by * read", ""]))
     entries = f"{_format_entries(user_names, members_by_group)}\n{other_entries}".encode()
     subprocess.run(["/usr/sbin/slapadd", "-q", "-f", config], input=entries, check=True)
     ports = allocate_ports(2)

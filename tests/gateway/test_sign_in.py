@@ -1,5 +1,6 @@
 """A `draftmark gateway` process with an LDAP directory and an OpenID Connect issuer."""
 
+import asyncio
 import signal
 import subprocess
 import sys
@@ -8,14 +9,24 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 
+import ldap3
 import psycopg
 import pytest
 
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.processes import allocate_ports
-from tests.gateway.identity_providers import AUDIENCE, BASE_DN, format_password, run_issuer, run_slapd, wait_for_port
+from tests.gateway.identity_providers import (
+    AUDIENCE,
+    BASE_DN,
+    USER_DN,
+    format_password,
+    run_issuer,
+    run_slapd,
+    wait_for_port,
+)
 from tests.gateway.session import Session, assert_error
+from tests.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -168,3 +179,28 @@ def test_group_joins_no_role_without_a_mapping(site):
     with site.run_gateway() as gateway:
         for token in (format_token("bob"), site.issuer.create_token(groups=[site.writers])):
             assert_error(post_query(gateway, token), 403, "forbidden", "--group-role")
+
+
+def test_open_session_ends_once_its_entry_or_group_is_removed(site):
+    def is_ended(connection):
+        try:
+            connection.execute("SELECT 1")
+        except psycopg.Error as error:
+            assert "LDAP entry or groups" in str(error)
+        return connection.closed
+
+    credentials = USER_DN.format(user="ann"), format_password("ann").encode()
+    with ExitStack() as stack:
+        directory = stack.enter_context(ldap3.Connection(site.slapd.ldap_url, *credentials, raise_exceptions=True))
+        dns = {name: USER_DN.format(user=name) for name in ("dan", "eve", "fay")}
+        for name, dn in dns.items():
+            directory.add(dn, "inetOrgPerson", {"cn": name, "sn": name, "userPassword": format_password(name)})
+        directory.add(group := f"cn=staff,ou=groups,{BASE_DN}", "groupOfNames", {"member": list(dns.values())})
+        gateway = stack.enter_context(site.run_gateway("--group-role", "staff=reader", "--ldap-cache-s", "0"))
+        connections = {name: stack.enter_context(connect_user(gateway, name)) for name in dns}
+        assert not any(map(is_ended, connections.values()))
+        directory.delete(dns["dan"])
+        directory.modify(group, {"member": [(ldap3.MODIFY_DELETE, [dns["eve"]])]})
+        asyncio.run(wait_until(lambda: is_ended(connections["dan"]), 30))
+        asyncio.run(wait_until(lambda: is_ended(connections["eve"]), 30))
+        assert not is_ended(connections["fay"])

@@ -1,8 +1,10 @@
 """Finds the user of a token or password, in the catalog or at an identity provider, and keeps its rights current."""
 
+import asyncio
 import hashlib
 import hmac
 import logging
+import math
 import time
 from dataclasses import replace
 
@@ -18,6 +20,8 @@ from draftmark.gateway.users import SessionExpiredError, check_session, create_d
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S
 from draftmark.process.config import GatewayConfig
 
+_MAX_SEARCH_WAIT_S = 1.0  # A session applies a later answer of the directory to its next statement.
+
 logger = logging.getLogger(__name__)
 
 
@@ -32,6 +36,9 @@ class Authenticator:
         self._directory = LdapDirectory(config.ldap, group_names) if config.ldap else None
         self._issuer = OidcIssuer(config.oidc) if config.oidc else None
         self._session_s = config.ldap.session_s if config.ldap else 0.0
+        self._search_interval_s = config.ldap.cache_s if config.ldap and not config.ldap.user_dn else None
+        # By user name: the time.monotonic() of the last sign-in to a session, or of a later search, with its task.
+        self._searches: dict[str, tuple[float, asyncio.Task[Identity | None] | None]] = {}
         self._group_roles = config.group_roles
         self._graph = RoleGraph({})
         if (config.ldap or config.oidc) and not config.group_roles:
@@ -63,6 +70,7 @@ class Authenticator:
 
     async def authenticate_password(self, name: str, password: str, client_host: str) -> User:
         user = await self._ask_directory(name, password, client_host, may_use_cache=False)
+        self._searches[user.name] = (time.monotonic(), None)
         return replace(user, expires_at_s=time.time() + self._session_s)
 
     async def _ask_directory(self, name: str, password: str, client_host: str, may_use_cache: bool) -> User:
@@ -81,8 +89,37 @@ class Authenticator:
         return None, create_decoy_credentials(user_name, self._secret)
 
     async def refresh_user(self, user: User) -> User:
+        if user.expires_at_s is not None:
+            await self._check_directory_entry(user)
         await self._catalog.find_user_by_name(user.name, MIN_COORDINATOR_TIMEOUT_S)
         return self.update_rights(user)
+
+    async def _check_directory_entry(self, user: User) -> None:
+        """End the session of a user whose entry or groups are gone. It outlives an outage of the directory."""
+        if self._directory is None or self._search_interval_s is None:
+            return
+        start_s, search = self._searches.get(user.name, (-math.inf, None))
+        if search is None or search.done():
+            self._apply_search(user, search)
+            if time.monotonic() < start_s + self._search_interval_s:
+                return
+            start_s, search = time.monotonic(), asyncio.create_task(self._directory.find_identity(user.name))
+            search.add_done_callback(lambda done: done.cancelled() or done.exception())
+            self._searches[user.name] = (start_s, search)
+        await asyncio.wait([search], timeout=start_s + _MAX_SEARCH_WAIT_S - time.monotonic())
+        self._apply_search(user, search)
+
+    def _apply_search(self, user: User, search: asyncio.Task[Identity | None] | None) -> None:
+        if search is None or not search.done() or search.cancelled() or search.exception():
+            return
+        identity = search.result()
+        if not (
+            identity
+            and _derive_user_id(identity) == user.user_id
+            and self._map_groups(identity.groups, folds_case=True).issuperset(user.mapped_roles or ())
+        ):
+            message = f'the LDAP entry or groups of user "{user.name}" have changed; connect again'
+            raise SessionExpiredError(ErrorCode.UNAUTHENTICATED, message)
 
     def update_rights(self, user: User, updates_settings: bool = False) -> User:
         """Return `user` with its current role and grants, or raise UNAUTHENTICATED if its session is invalid."""
@@ -115,13 +152,16 @@ class Authenticator:
         if not any(name in ROLES or self.get_role_graph().find_role(name) for name in role_names):
             message = f'permission denied: no group of user "{identity.name}" maps to a role by --group-role'
             raise DraftmarkError(ErrorCode.FORBIDDEN, message)
-        user_id = hashlib.sha256(identity.subject.encode(errors="surrogatepass")).digest()
-        user = User(identity.name, "restricted", (), user_id, mapped_roles=role_names)
+        user = User(identity.name, "restricted", (), _derive_user_id(identity), mapped_roles=role_names)
         return self.update_rights(user, updates_settings=True)
 
     def _map_groups(self, groups: frozenset[str], folds_case: bool) -> frozenset[str]:
         """With `folds_case`, `groups` are in lowercase."""
         return frozenset(role for name, role in self._group_roles if (name.lower() if folds_case else name) in groups)
+
+
+def _derive_user_id(identity: Identity) -> bytes:
+    return hashlib.sha256(identity.subject.encode(errors="surrogatepass")).digest()
 
 
 def _build_refusal() -> DraftmarkError:

@@ -88,24 +88,27 @@ class LdapDirectory:
             task.add_done_callback(lambda done: self._checks.pop(digest).cancelled() or done.exception())
         return await asyncio.shield(self._checks[digest])
 
-    async def _run_check(self, digest: bytes, name: str, password: str, client_host: str) -> Identity | None:
-        start_time = time.monotonic()
-        self._cache.pop(digest, None)
+    async def find_identity(self, name: str, password: str | None = None, client_host: str = "") -> Identity | None:
+        """Without `password`, only search for the normalized `name`, which `user_dn` does not allow."""
         try:
             async with asyncio.timeout(TIMEOUT_S):
                 with QueryBudget(client_host):  # The queue's share: a client could choose any number of names.
-                    identity = await self._executor.run_function(partial(self._query_directory, name, password))
+                    return await self._executor.run_function(partial(self._query_directory, name, password))
         except (LDAPException, OSError) as error:
             logger.warning("no sign-in through %s: %r", self._config.url, error)
             message = "the LDAP directory gave no answer; see the gateway log"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
-        if identity:
+
+    async def _run_check(self, digest: bytes, name: str, password: str, client_host: str) -> Identity | None:
+        start_time = time.monotonic()
+        self._cache.pop(digest, None)
+        if identity := await self.find_identity(name, password, client_host):
             if len(self._cache) >= _MAX_CACHED_COUNT:
                 del self._cache[next(iter(self._cache))]
             self._cache[digest] = (start_time, identity)
         return identity
 
-    def _query_directory(self, name: str, password: str) -> Identity | None:
+    def _query_directory(self, name: str, password: str | None) -> Identity | None:
         config, is_ldaps = self._config, self._url.scheme == "ldaps"
         server = ldap3.Server(
             self._url.hostname, self._url.port, is_ldaps, get_info=ldap3.NONE, tls=self._tls, connect_timeout=TIMEOUT_S
@@ -117,7 +120,7 @@ class LdapDirectory:
                 raise LDAPException(f"StartTLS failed: {connection.result}")
             if config.user_dn:
                 user_dn = config.user_dn.replace("{user}", name)
-                if not _bind_user(connection, user_dn, password):
+                if password is None or not _bind_user(connection, user_dn, password):
                     return None
                 groups = self._search_groups(connection, name, user_dn)
             else:
@@ -128,7 +131,7 @@ class LdapDirectory:
                     return None
                 user_dn = entries[0]["dn"]
                 groups = self._search_groups(connection, name, user_dn)
-                if not _bind_user(connection, user_dn, password):
+                if password is not None and not _bind_user(connection, user_dn, password):
                     return None
         finally:
             with suppress(LDAPException, OSError):
