@@ -16,7 +16,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, nullcontext, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from functools import partial
@@ -747,3 +747,43 @@ def test_consumer_that_stops_at_a_dropped_column_releases_its_batch(client, tabl
     consumer = start_consumer("--exclude-column", "note")
     asyncio.run(wait_until(lambda: consumer.poll() or read_ids(client, table) == produced_ids, 120))
     assert consumer.poll() is None
+
+
+@pytest.mark.parametrize("change", ["ADD extra BIGINT", "DROP kept", "RENAME kept TO renamed"])
+def test_stored_batch_is_repeated_with_its_own_columns(client, table, change):
+    def store_batch(offsets):
+        decoder = RecordDecoder(Notation(decimal="point"), ignores_unknown_fields=True)
+        partition = Partition(client, client.get_table(table), "topic:0", decoder, None)
+        partition.records += [Message(offset=n, value=b'{"id": %d, "kept": 1, "extra": 2}' % n) for n in offsets]
+        partition.store_records(0)
+
+    client.query(f"ALTER TABLE {table} ADD kept BIGINT")
+    store_batch([0, 1])
+    client.query(f"ALTER TABLE {table} {change}")
+    store_batch([0, 1, 2])
+    assert read_ids(client, table) == [0, 1, 2]
+    if "extra" in change:
+        rows = client.query(f"SELECT extra FROM {table} ORDER BY id", mode="exact").table
+        assert rows["extra"].to_pylist() == [None, None, 2]
+
+
+@pytest.mark.parametrize("is_same_table", [False, True])
+def test_group_that_another_table_uses_is_refused(client, table, producer, brokers, stream, is_same_table):
+    def check_group():
+        consumer._next_group_check_s = 0.0
+        while 0 not in consumer._committed_offsets or consumer._committed_offsets[0] != committed_offset:
+            consumer._check_group(name_prefix)
+
+    produce_ids(producer, table, range(4))
+    subscription = Subscription({"bootstrap.servers": brokers}, table, "shared", None, "", {})
+    consumer = TopicConsumer(client, stream[0], subscription, DECODER)
+    other = Consumer({"bootstrap.servers": brokers, "group.id": "shared"})
+    with closing(consumer._consumer), closing(other):
+        name_prefix = consumer._identify_topic()
+        other.commit(offsets=[TopicPartition(table, 0, committed_offset := 2)], asynchronous=False)
+        check_group()
+        if is_same_table:
+            client.exchange_position(*stream, PositionChange(StreamPosition(), StreamPosition(4, 4)))
+        other.commit(offsets=[TopicPartition(table, 0, committed_offset := 4)], asynchronous=False)
+        with nullcontext() if is_same_table else pytest.raises(DraftmarkError, match="a group for each table"):
+            check_group()

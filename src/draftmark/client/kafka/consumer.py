@@ -35,6 +35,8 @@ _POLL_RECORD_COUNT = 5000
 _POLL_TIMEOUT_S = 0.1
 _TOPIC_ID_TIMEOUT_S = 5.0
 _TOPIC_ID_RETRY_DELAY_S = 0.5
+_GROUP_CHECK_INTERVAL_S = 5.0
+_GROUP_CHECK_TIMEOUT_S = 1.0
 _THREAD_COUNT = 8
 _MAX_DEAD_LETTER_BYTES = 1_000_000_000  # The most that librdkafka allows, which leaves the limit to the brokers.
 _DEFAULT_PROPERTIES = {"session.timeout.ms": 10_000, "fetch.queue.backoff.ms": 10, "check.crcs": True}
@@ -104,6 +106,9 @@ class TopicConsumer:
             self._dead_letters = DeadLetterTopic(producer, subscription.dead_letter_topic)
         self._partitions: dict[int, Partition] = {}
         self._new_assignment: list[int] | None = None  # The partitions whose positions must be loaded.
+        self._partition_indices: set[int] = set()  # Of the topic, at the start.
+        self._committed_offsets: dict[int, int] = {}  # Of the group, by partition, at the last check.
+        self._next_group_check_s = 0.0
 
     def run_rounds(self, should_stop: Callable[[], bool]) -> None:
         with closing(self._consumer):
@@ -126,6 +131,7 @@ class TopicConsumer:
                 on_revoke=lambda *_: self._drop_partitions([]),
             )
             while not should_stop():
+                self._check_group(name_prefix)
                 fetch_error = self._fetch_records()
                 if self._new_assignment is not None:
                     self._load_positions(name_prefix, self._new_assignment)
@@ -140,6 +146,31 @@ class TopicConsumer:
                     raise fetch_error
             self._release_batches()
 
+    def _check_group(self, name_prefix: str) -> None:
+        """Refuse a group of which another member commits offsets that the table's positions have not reached."""
+        indices = self._partition_indices - self._partitions.keys()
+        if not self._subscription.group or not indices or time.monotonic() < self._next_group_check_s:
+            return
+        self._next_group_check_s = time.monotonic() + _GROUP_CHECK_INTERVAL_S
+        try:
+            partitions = [TopicPartition(self._topic, index) for index in indices]
+            commits = self._consumer.committed(partitions, _GROUP_CHECK_TIMEOUT_S)
+        except KafkaException:  # The next check has the same evidence.
+            return
+        for index, offset in ((each.partition, each.offset) for each in commits if not each.error):
+            # An unchanged offset may be from an earlier use of the group. A member commits after it has stored.
+            is_changed = self._committed_offsets.setdefault(index, offset) != offset
+            if (
+                is_changed
+                and offset > self._client.exchange_position(self._schema, f"{name_prefix}:{index}").end_offset
+            ):
+                raise DraftmarkError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"another member of --group {self._subscription.group} reads partition {index} of {self._topic}, "
+                    f'but not into table "{self._schema.name}" with this --stream-id; use a group for each table',
+                )
+            self._committed_offsets[index] = offset
+
     def _release_batches(self) -> None:
         for partition in self._partitions.values():
             with suppress(PositionConflictError):
@@ -149,7 +180,8 @@ class TopicConsumer:
         metadata = self._consumer.list_topics(self._topic, BROKER_TIMEOUT_S)
         if error := metadata.topics[self._topic].error:
             raise KafkaException(error)
-        for index in self._subscription.min_offsets.keys() - metadata.topics[self._topic].partitions.keys():
+        self._partition_indices = set(metadata.topics[self._topic].partitions)
+        for index in self._subscription.min_offsets.keys() - self._partition_indices:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"--skip-to: {self._topic} has no partition {index}")
         return format_name_prefix(self._topic, metadata.cluster_id, self._subscription.stream_id)
 

@@ -3,7 +3,9 @@
 import bisect
 import time
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -15,12 +17,13 @@ from msgspec.structs import replace
 from draftmark.catalog.schema import TableSchema
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
-from draftmark.client.layouts import PartLayout
+from draftmark.client.layouts import MISMATCH_CODES, PartLayout, list_retry_layouts, try_layouts
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
 
 _MAX_QUEUED_DEAD_LETTER_COUNT = 1000
+_MAX_ADDED_COLUMN_COUNT = 32  # Between two attempts of a batch. Each costs a decoding of it.
 _TOMBSTONE_CAUSE = "the record is a tombstone, and consume deletes no rows"
 
 
@@ -43,6 +46,12 @@ def describe_last_record(position: StreamPosition, record: Any) -> StreamPositio
 
 def _compute_digest(record: Any) -> str:
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode([record.key(), record.value()]))
+
+
+def _generate_earlier_layouts(stored: TableSchema) -> Iterator[PartLayout]:
+    """Also omit the newest columns, whose fields `--ignore-unknown-fields` skipped before they were added."""
+    for count in range(len(stored.columns), stored.min_column_count - 1, -1)[: _MAX_ADDED_COLUMN_COUNT + 1]:
+        yield from list_retry_layouts(replace(stored.restore_columns(count), columns=stored.columns[:count]))
 
 
 def verify_record(position: StreamPosition, record: Any) -> None:
@@ -111,7 +120,7 @@ class Partition:
                 return
             if records := self._take_records(position.end_offset):
                 verify_record(position, records[-1])
-            self._store_batch(records, None)
+            self._repeat_batch(records)
         if self.records:
             records, self.records = self.records, []
             self._store_batch(records, high_offset)
@@ -154,11 +163,25 @@ class Partition:
         del self.records[:count]
         return taken
 
-    def _store_batch(self, records: list[Any], high_offset: int | None) -> None:
-        """`high_offset` is None if `records` are already reserved."""
+    def _repeat_batch(self, records: list[Any]) -> None:
+        """Store the reserved `records`. A begun batch keeps the columns that it had before an ALTER TABLE."""
+        try:
+            self._store_batch(records, None)
+        except DraftmarkError as error:
+            key = derive_batch_key(self._stream_name, self.position.start_offset)
+            if error.code not in MISMATCH_CODES or not self._client.find_used_keys(self.schema, [key]):
+                raise
+            layouts = _generate_earlier_layouts(self._client.refresh_table(self.schema, includes_dropped=True))
+            try:
+                try_layouts(layouts, partial(self._store_batch, records, None))
+            except DraftmarkError as layout_error:
+                raise (layout_error if layout_error.retryable else error) from None
+
+    def _store_batch(self, records: list[Any], high_offset: int | None, layout: PartLayout | None = None) -> None:
+        """`high_offset` is None if `records` are already reserved. Only those can have an earlier `layout`."""
         skipped_counts: Counter[str] = Counter()
         values = [record.value() or b"" for record in records]
-        tables, causes = self._decoder.decode_values(self.schema, values, skipped_counts)
+        tables, causes = self._decoder.decode_values(layout.schema if layout else self.schema, values, skipped_counts)
         causes |= {index: _TOMBSTONE_CAUSE for index in causes if records[index].value() is None}
         if causes and self._dead_letters is None:
             index, cause = min(causes.items())
@@ -179,7 +202,10 @@ class Partition:
             )
             self._change_position(describe_last_record(position, records[-1]))
         key = derive_batch_key(self._stream_name, self.position.start_offset)
-        self._insert_rows(tables, key)
+        if layout:
+            list(self._client.insert_parts(layout.schema, tables, key, 1, layout))
+        else:
+            self._insert_rows(tables, key)
         if self._dead_letters and causes:
             try:
                 self._dead_letters.send_records([(records[index], cause) for index, cause in causes.items()])
