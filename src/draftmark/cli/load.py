@@ -134,7 +134,9 @@ def load(
         if replaces:
             schema = stack.enter_context(_create_staging_table(client, schema))
         loader = FileLoader(client, schema, files, load_id)
-        validated_files = validate_files(files, partial(loader.validate_file, progress=progress))
+        validated_files = validate_files(
+            files, partial(loader.validate_file, progress=progress), bool(schema.primary_key)
+        )
         if not schema.table_id:
             refuse_respelled_files(validated_files)
             if local:
@@ -147,7 +149,8 @@ def load(
                 inferred, schema = schema, client.get_table(schema.name)  # A concurrent load has created it.
                 _check_declared_types(schema, declared_columns)
                 _check_inferred_types(schema, inferred)
-                validated_files = validate_files(files, partial(validate_file, schema=schema, progress=progress))
+                validate = partial(validate_file, schema=schema, progress=progress)
+                validated_files = validate_files(files, validate, bool(schema.primary_key))
             loader = FileLoader(client, schema, files, load_id)
         insert_file = partial(loader.insert_file, parallelism=parallelism)
         row_count = _store_files(client, schema, validated_files, load_id, accept_duplicates, insert_file, progress)

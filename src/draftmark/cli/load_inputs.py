@@ -170,14 +170,19 @@ def infer_schema(table_name: str, files: dict[str, InputFile], inference: Schema
 
 
 def validate_files(
-    files: dict[str, InputFile], validate: Callable[[str, InputFile], ValidatedFile]
+    files: dict[str, InputFile], validate: Callable[[str, InputFile], ValidatedFile], is_keyed: bool
 ) -> list[ValidatedFile]:
-    """Return the distinct files that have rows, and print what will not be stored."""
+    """Return the distinct files that have rows, and print what will not be stored.
+
+    With `is_keyed`, later rows replace earlier ones, so the last of equal files is kept instead of the first.
+    """
     distinct_files: dict[bytes, ValidatedFile] = {}
     for name, file in files.items():
         validated = validate(name, file)
         for omission in sorted(file.notation.omissions):
             print_notice(f"{name}: skipping {omission}")
+        if is_keyed and (earlier := distinct_files.pop(validated.digest, None)):
+            print_notice(f"{earlier.name}: skipped, because it has the same contents as {name}")
         if validated.row_count and (first := distinct_files.setdefault(validated.digest, validated)) is not validated:
             print_notice(f"{name}: skipped, because it has the same contents as {first.name}")
     notations = [file.notation for file in files.values()]
