@@ -2,7 +2,9 @@
 
 import asyncio
 import re
+import socket
 import ssl
+import tracemalloc
 from contextlib import ExitStack
 
 import httpx
@@ -10,10 +12,15 @@ import pytest
 import uvloop
 
 from draftmark.cluster.certificates import issue_certificate
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.api import User
 from draftmark.process.tls import create_server_context
+from draftmark.protocols.connection_limit import ConnectionLimit
 from draftmark.protocols.http import handlers, server
+from draftmark.protocols.http.channel import Channel
 from draftmark.protocols.http.server import HttpServer
 from tests.gateway.session import assert_error
+from tests.waiting import wait_until
 
 
 def run_with_server(open_gateway, token, check, server_context=None, client_context=True):
@@ -130,6 +137,39 @@ def test_two_users_who_fill_the_limit_do_not_exclude_the_admin(cluster, session,
 
             tokens = ["first_pool:secret", "second_pool:secret"] * 129 + [cluster.token] * 2
             assert [await send_request(token) for token in tokens] == [200] * 256 + [429, 429, 200, 429]
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+def test_two_users_who_fill_the_limit_do_not_exclude_others():
+    limit = ConnectionLimit(server.MAX_CONNECTION_COUNT, "connections")
+
+    def count_accepted_connections(user_name, attempt_count):
+        for index in range(attempt_count):
+            try:
+                limit.assign_user(object(), User(user_name, "reader"))
+            except DraftmarkError:
+                return index
+        return attempt_count
+
+    assert [count_accepted_connections(name, 9000) for name in ("first", "second")] == [7168, 1024]
+    assert [count_accepted_connections(f"user_{index}", 9) for index in range(129)] == [8] * 128 + [0]
+
+
+def test_unread_console_file_is_not_copied_for_each_connection(cluster, open_gateway, monkeypatch):
+    channels, pause_writing, connection_count = set(), Channel.pause_writing, 20
+    monkeypatch.setattr(Channel, "pause_writing", lambda channel: channels.add(channel) or pause_writing(channel))
+
+    async def check(client):
+        with ExitStack() as stack:
+            tracemalloc.start()
+            stack.callback(tracemalloc.stop)
+            for _ in range(connection_count):
+                connection = stack.enter_context(socket.create_connection(("127.0.0.1", client.base_url.port)))
+                connection.sendall(b"GET /console/echarts.common.min.js HTTP/1.1\r\nHost: x\r\n\r\n" * 30)
+            await wait_until(lambda: len(channels) == connection_count, 60)
+            traces = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, "*/http/console/*")]).traces
+            assert sum(trace.size for trace in traces) < connection_count * 8192
 
     run_with_server(open_gateway, cluster.token, check)
 

@@ -9,6 +9,8 @@ Evictor = Callable[[], object]  # Closes a connection, and identifies it.
 
 _MIN_UNAUTHENTICATED_COUNT = 256  # Accepted even if authenticated connections fill the limit.
 _ADMIN_SHARE = 1 / 256  # Of the capacity. An admin gets this many connections even if others fill the limit.
+_USER_SHARE = 1 / 1024  # Any other user gets this many, up to _MAX_EXCESS_SHARE beyond the limit for all of them.
+_MAX_EXCESS_SHARE = 1 / 8
 
 
 class UnauthenticatedConnections:
@@ -46,8 +48,10 @@ class ConnectionLimit:
         return self._limit.used >= self._limit.capacity and not self._is_exempt(user)
 
     def _is_exempt(self, user: User) -> bool:
-        min_count = int(_ADMIN_SHARE * self._limit.capacity)
-        return user.role == "admin" and self._limit.get_user_amount(user.name) < min_count
+        capacity, held_count = self._limit.capacity, self._limit.get_user_amount(user.name)
+        if user.role == "admin":
+            return held_count < int(_ADMIN_SHARE * capacity)
+        return held_count < int(_USER_SHARE * capacity) and self._limit.used < (1 + _MAX_EXCESS_SHARE) * capacity
 
     def add_connection(self, evict: Evictor, peer_address: tuple[str, int] | None) -> None:
         capacity = max(self._limit.capacity - self._limit.used, 0) + _MIN_UNAUTHENTICATED_COUNT

@@ -117,7 +117,7 @@ class Request:
             self.channel.set_reset_on_close(True)  # An orderly close would pass for the end of the body.
         self.channel.write_buffers((self._encode_head(200, headers, framing),))
 
-    async def write_body(self, data: bytes) -> None:
+    async def write_body(self, data: bytes | memoryview) -> None:
         if data and self.method != b"HEAD":
             self.channel.write_buffers((b"%x\r\n" % len(data), data, b"\r\n") if self._is_chunked else (data,))
             await self.channel.drain_output()

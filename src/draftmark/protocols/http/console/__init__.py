@@ -25,7 +25,7 @@ def create_console_handlers() -> dict[str, Callable[[Request], Awaitable[None]]]
 
 
 async def _send_file(path: Path, request: Request) -> None:
-    content = _CONTENTS[path]
+    content = memoryview(_CONTENTS[path])  # A slice of bytes would be a copy in each connection's write buffer.
     request.start_response(_HEADERS % _CONTENT_TYPES[path.suffix], len(content))
     for start in range(0, len(content), _CHUNK_BYTES):
         await request.write_body(content[start : start + _CHUNK_BYTES])
