@@ -395,6 +395,16 @@ def test_hours_that_are_not_adjacent_are_separate_points(page, session):
     assert read_series(page)["isolated"] == 0
 
 
+@pytest.mark.parametrize(("key", "width_us"), [("hour", 3_600_000_000), ("date_trunc('day', hour)", None)])
+def test_outer_group_by_reports_an_unchanged_bucket(session, key, width_us):
+    table = session.create_table("t TIMESTAMP, lane TEXT")
+    hours = f"SELECT date_trunc('hour', t) AS hour, lane, COUNT(*) AS n FROM {table} GROUP BY 1, 2"
+    answer = session.run_query(
+        f"SELECT {key}, MAX(n) FROM ({hours}) h GROUP BY 1", mode="exact", include_group_ids=True
+    )
+    assert answer.get("time_bucket_us") == width_us
+
+
 def test_nested_truncation_reports_the_wider_bucket(session):
     table = session.create_table("t TIMESTAMPTZ")
     sql = f"SELECT date_trunc('day', date_trunc('week', t)), COUNT(*) FROM {table} GROUP BY 1"
@@ -537,3 +547,12 @@ def test_long_result_is_parsed_in_slices_that_may_end_inside_a_text(page):
         page.click("#export")
     _, *rows = csv.reader(download.value.path().read_text().splitlines())
     assert [row[:2] for row in rows] == [[str(n), f"],[{n}],["] for n in range(1, 90_001)]
+
+
+def test_view_is_in_the_table_list(page, shipments_table):
+    run_query(page, f"CREATE VIEW console_lanes AS SELECT lane FROM {shipments_table}")
+    expect(page.locator("#tables details", has_text="console_lanes")).to_have_text(
+        "console_laneslane text", ignore_case=True
+    )
+    run_query(page, "DROP VIEW console_lanes")
+    expect(page.locator("#tables")).not_to_contain_text("console_lanes")

@@ -143,7 +143,9 @@ class Handlers:
             )
 
     async def list_tables(self, request: Request) -> Response:
-        return create_json_response({"tables": await self._gateway.list_tables(request.user)})
+        tables, views = await self._gateway.list_tables(request.user), await self._gateway.list_views(request.user)
+        view_columns = [{"name": view.name, "columns": view.columns} for view in views]
+        return create_json_response({"tables": tables, "views": view_columns})
 
     async def get_table(self, request: Request) -> Response:
         if request.get_query_parameter("include_dropped") == "true":

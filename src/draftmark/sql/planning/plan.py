@@ -314,6 +314,10 @@ class Stage:
         source = self.source
         if isinstance(source, WindowScan):
             return source.source.find_time_bucket_us()
+        if isinstance(source, Regroup):  # A key that is computed from the subquery's bucket may be wider.
+            outer_keys, subquery = source.source.outputs[: source.key_count], source.source.source
+            is_unchanged = all(isinstance(key, Slot) for key in outer_keys if key.type in TIME_TYPES)
+            return subquery.find_time_bucket_us() if is_unchanged and isinstance(subquery, Stage) else None
         widths = {stage.find_time_bucket_us() for stage in self._list_source_stages()}
         if isinstance(source, AggregateScan):
             keys = [case.key for cases in source.key_cases for case in cases if isinstance(case.key, TimeBucketKey)]

@@ -41,7 +41,7 @@ function findAxisRange(points, includesZero) {
 const getTime = ({ time }) => Date.parse(time.includes("T") && !time.endsWith("Z") ? `${time}Z` : time);
 
 // Points that are further apart have a bucket without a value between them. Months and days differ in length.
-// The gateway knows the bucket's width, unless the key is a column or comes from an outer GROUP BY.
+// The gateway knows the bucket's width, unless the key is a column or is computed in an outer GROUP BY.
 function findMaxGapMs({ rows, time_bucket_us }, timeIndex) {
   if (time_bucket_us) return 1.5 * Number(time_bucket_us) / 1000;
   const times = [...new Set(rows.map((row) => row[timeIndex]))].filter(Boolean).map((time) => getTime({ time })).sort((left, right) => left - right);

@@ -173,9 +173,9 @@ function turnPage(step) {
 }
 
 async function renderTables(signal) {
-  const { tables } = await callGateway("/v1/tables", undefined, signal);
+  const { tables, views = [] } = await callGateway("/v1/tables", undefined, signal);
   const openNames = [...getElement("tables").querySelectorAll("[open] > summary")].map(({ textContent }) => textContent);
-  getElement("tables").replaceChildren(...tables.map(({ name, columns }) =>
+  getElement("tables").replaceChildren(...[...tables, ...views].map(({ name, columns }) =>
     createElement("details", openNames.includes(name) ? { open: "" } : {}, createElement("summary", {}, name), columns.map((column) => `${column.name} ${column.type}`).join(", "))));
 }
 
