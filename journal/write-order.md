@@ -22,10 +22,11 @@ Only the last was built.
 entry for a table with a primary key also carries the age of its youngest batch, from which the primary computes an upper
 bound of that batch's start. The primary keeps the latest such start, and the time of the last deletion's fence. It refuses
 an entry whose clients were last seen before those, since one of them may have left and sent that later write. The gateway
-checks its clients again, gives the pieces of abandoned batches an expired lease, and sends the entry again.
+checks its clients again. If all still wait, it confirms the entry, which the primary keeps for 5 s. Otherwise it gives the
+pieces of abandoned batches an expired lease, and sends the entry again.
 
 - **One clock.** Times are on the primary's monotonic clock. Each response has a reading, from which the gateway keeps a lower
-  bound, less 0.1% for drift. An error in either bound causes only a refusal.
+  bound, less 5% for drift. A refusal replaces the bound.
 - **Failover.** The state is in memory. A new primary has a new id, and reads its clock only after a commit, so it refuses
   each gateway's first entry.
 - **A paused gateway** may wake with the end of a connection unread. It notes the time, lets its event loop run eight
@@ -39,7 +40,7 @@ checks its clients again, gives the pieces of abandoned batches an expired lease
 
 ## Cost
 
-Building and admitting an entry takes 3 µs more, or 14 µs with a primary key. A gateway process sends its first entry twice after each
+Building and admitting an entry takes 3 µs more, or 14 µs with a primary key. A gateway process confirms its first entry after each
 change of a shard's primary, and may do so after a deletion.
 
 Three alternating runs of 6 s each, on four cores of a busy host, with three nodes and two gateways. The later code also had other
@@ -51,6 +52,17 @@ fixes, and the host slowed down during the runs, so these show only that no larg
 | Four clients, 20,000 rows | 177, 145, 119 | 166, 124, 124 |
 | One client, 100 rows, with a `version_column` | 94, 98, 62 | 75, 65, 65 |
 | 100,000 rows with a key, beside two clients of 10 rows on the other gateway | 22, 19, 17 | 19, 18, 18 |
+
+## What the independent test of this change found
+
+| Find | Cause | Fix |
+|---|---|---|
+| On a link of 100 Mbit/s, a trickle through another gateway kept every large keyed batch from being stored. | A refused entry was sent whole again, and overtaken again during that transfer. The hold of 1 s was too short. | The primary keeps the entry, and the confirmation is a small message. |
+| A gateway whose clock had run 2% fast stored nothing, and resent in a loop. | Its bound was ahead of the primary's clock, and only a later sample could replace it. The allowance was 0.1%. | The allowance is the manual's 5%, and a refusal replaces the bound. |
+| The statements of an abandoned pipeline ran as current writes, and so did a batch that a paused gateway read together with its connection's end. | The event loop had stopped reading the socket, or not yet polled it. | A write first asks the kernel, with `POLLRDHUP`. |
+| The Python client missed its own `INSERT` while the watermark stalled. | The answer now had the published watermark, and nothing carried that of the rows. | `rows_watermark` does. |
+| An `INSERT` with parameters that was interrupted before `finalize-upgrade`, and repeated after it, was stored twice. | Its digest changes then. | A record under the previous digest is resumed. That costs such a statement one read of the coordinator. |
+| A transaction beside `replace_with` got a final error after it had stored rows. | Only retryable errors stated the outcome. | That error is retryable, and the others say what is stored. |
 
 ## Limits
 

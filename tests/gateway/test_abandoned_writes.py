@@ -1,15 +1,18 @@
 """A write that its client has abandoned is not stored after a later one, and an outdated catalog loses no row."""
 
 import asyncio
+import socket
 import time
 
 import pyarrow as pa
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.admission import CapacityLimit
 from draftmark.gateway.api import QueryRequest
 from draftmark.ingest.messages import WRITE, PrimaryTime, WriteOrder
-from draftmark.ingest.write_order import WriteFence
+from draftmark.ingest.write_order import PrimaryClock, WriteFence
+from draftmark.protocols.postgres.connection import ClientReader, PostgresConnection
 from draftmark.storage.commands import AppendRows, OpenBatch, decode_entry
 
 
@@ -165,3 +168,49 @@ def test_canceled_change_is_not_committed_later(cluster, session, open_gateway, 
             assert await commit_transaction(*delayed) is None
 
     asyncio.run(run_statement())
+
+
+def test_overtaken_entry_is_confirmed_without_a_second_transfer(cluster, session, open_gateway, monkeypatch):
+    """The link is so slow that another gateway's write overtakes every entry with rows."""
+    table, transfers = session.create_table("id BIGINT PRIMARY KEY, n BIGINT"), []
+
+    async def run_writes():
+        async with open_gateway() as gateway:
+            user, call_primary = await gateway.authenticate_token(cluster.token), gateway._shard_client.call_primary
+            schema = await gateway.get_table(table, user)
+
+            async def call_slowly(shard_id, method, request, timeout_s):
+                if method is WRITE and any(isinstance(each, AppendRows) for each in decode_entry(request.entry)):
+                    transfers.append(request)
+                    await asyncio.to_thread(session.insert_columns, table, id=[1], n=[2])
+                return await call_primary(shard_id, method, request, timeout_s)
+
+            monkeypatch.setattr(gateway._shard_client, "call_primary", call_slowly)
+            await gateway.insert_rows(schema, pa.table({"id": [1], "n": [1]}), None, user)
+
+    asyncio.run(run_writes())
+    assert (len(transfers), read_rows(session, table)) == (1, [[1, 1]])
+
+
+def test_refusal_corrects_a_bound_that_has_run_ahead():
+    fence, clock = WriteFence(), PrimaryClock()
+    clock.add_sample(PrimaryTime(fence.read_time().primary_id, time.monotonic() + 1000), False)
+    for is_admitted in (False, True):
+        assert asyncio.run(fence.admit_entry(WriteOrder(clock.convert_time(time.monotonic())))) == is_admitted
+        clock.add_sample(fence.read_time(), not is_admitted)
+
+
+def test_end_of_a_connection_is_seen_behind_unread_input():
+    async def close_client():
+        server_socket, client_socket = socket.socketpair()
+        _, writer = await asyncio.open_connection(sock=server_socket)
+        writer.transport.pause_reading()
+        connection = PostgresConnection(ClientReader(), writer, CapacityLimit(1, "bytes"))
+        client_socket.send(b"a pipeline")
+        connection.require_client()
+        client_socket.close()
+        with pytest.raises(ConnectionResetError):
+            connection.require_client()
+        writer.close()
+
+    asyncio.run(close_client())

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import socket
 import ssl
 from contextlib import asynccontextmanager
 
@@ -194,3 +195,17 @@ def test_arrow_results_of_every_size_arrive_whole_over_tls(tmp_path):
 def test_failed_stream_for_http_1_0_ends_with_a_reset():
     with pytest.raises(ConnectionResetError):
         exchange_bytes(encode_query(b'{"sql": "failing stream"}', b"", b"1.0"))
+
+
+def test_request_that_arrives_with_the_end_of_its_connection_does_not_run():
+    async def run():
+        async with open_connection() as (gateway, reader, writer):
+            with socket.create_connection(writer.get_extra_info("peername")) as client:
+                client.sendall(encode_query(b'{"sql": "abandoned"}'))
+            writer.write(encode_query())
+            await reader.read()
+            for _ in range(20):
+                await asyncio.sleep(0)
+            return [request.sql for request in gateway.requests]
+
+    assert uvloop.run(run()) == ["SELECT 1"]

@@ -272,3 +272,38 @@ def test_answer_of_an_insert_has_a_published_watermark(session, run_in_gateway, 
         return await gateway.execute_statement(request, user)
 
     assert run_in_gateway(run_insert).watermark <= session.run_query("SELECT 1", mode="exact")["watermark"]
+
+
+def test_insert_that_was_interrupted_before_the_finalization_is_resumed(session, interrupt_commit, run_in_gateway):
+    table = session.create_table("n BIGINT")
+    interrupt_commit(sql := f"INSERT INTO {table} VALUES (1)")
+
+    async def repeat_insert(gateway, user):
+        insert = await gateway.prepare_insert(QueryRequest(sql), user)
+        insert = dataclasses.replace(insert, statement_digest=b"later", previous_digest=insert.statement_digest)
+        await gateway.commit_inserts([insert], QueryRequest(""), user, Mock())
+
+    run_in_gateway(repeat_insert)
+    assert read_rows(session, table) == [[1]]
+
+
+def test_transaction_that_loses_its_second_table_says_that_rows_are_stored(session, run_in_gateway):
+    tables = [session.create_table("n BIGINT") for _ in range(2)]
+
+    async def commit_inserts(gateway, user):
+        inserts = [
+            await gateway.prepare_insert(QueryRequest(f"INSERT INTO {each} VALUES (1)"), user) for each in tables
+        ]
+        insert_rows = gateway._table_writer._insert_rows
+
+        async def drop_second_table(schema, *arguments):
+            if schema.name == tables[1]:
+                await asyncio.to_thread(session.run_query, f"DROP TABLE {tables[1]}")
+            return await insert_rows(schema, *arguments)
+
+        gateway._table_writer._insert_rows = drop_second_table
+        await gateway.commit_inserts(inserts, QueryRequest(""), user, Mock())
+
+    with pytest.raises(DraftmarkError, match="any part of its rows may be stored") as raised:
+        run_in_gateway(commit_inserts)
+    assert raised.value.retryable and read_rows(session, tables[0]) == [[1]]

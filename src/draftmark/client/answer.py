@@ -28,6 +28,7 @@ class Answer:
     now: str | None = None
     group_ids: list[str] | None = None
     schema_id: str | None = None
+    rows_watermark: str | None = None
 
     @property
     def columns(self) -> list[str]:
@@ -69,4 +70,5 @@ def decode_answer(body: bytes) -> Answer:
         now=fields.get("now"),
         group_ids=msgspec.json.decode(fields.get("group_ids", "null")),
         schema_id=fields.get("schema_id"),
+        rows_watermark=fields.get("rows_watermark"),
     )

@@ -136,7 +136,7 @@ class Client:
         answer = decode_answer(body)
         with self._lock:
             self._served_watermark = max(self._served_watermark, answer.watermark)
-            self._min_watermark = max(self._min_watermark, answer.watermark)
+            self._min_watermark = max(self._min_watermark, answer.rows_watermark or answer.watermark)
         return answer
 
     def insert(self, table_name: str, rows: Any, idempotency_key: str | None = None) -> InsertResult:

@@ -72,6 +72,7 @@ class QueryResult:
     # These two accompany `group_ids`.
     schema_id: str | None = None  # Changes when a table of the query, or its set of columns, does.
     time_bucket_us: int | None = None
+    rows_watermark: str | None = None  # Of a statement's stored rows, if `watermark` does not cover them yet.
     # Buffers by content type. It is None unless the result is cached and has been requested again.
     encoded_bodies: dict[bytes, Sequence[Any]] | None = field(default=None, compare=False)
 
@@ -99,6 +100,7 @@ class PreparedInsert:
     rows: pa.Table
     statement_digest: bytes  # Depends only on the text and the values that the client has sent.
     source_names: tuple[str, ...] = ()  # The tables and views that its query reads.
+    previous_digest: bytes | None = None  # The `statement_digest` before `finalize-upgrade`, if it differed.
 
     @property
     def size_bytes(self) -> int:

@@ -47,6 +47,10 @@ class SupersededError(DraftmarkError):
         super().__init__(ErrorCode.UNAVAILABLE, "another attempt of the same statement has taken over this one")
 
 
+def format_statement_prefix(table_id: str, statement_digest: bytes) -> str:
+    return f"{INSERT_ATTEMPTS_PREFIX}{table_id}/{statement_digest.hex()[:32]}/"
+
+
 class InsertAttempt:
     def __init__(
         self,
@@ -60,7 +64,7 @@ class InsertAttempt:
         name = hashlib.sha256(statement_digest + request_id.encode()).hexdigest()[:32]
         self._coordinator = coordinator
         self._table_prefix = f"{INSERT_ATTEMPTS_PREFIX}{next(iter(deletion_counts))}/"
-        self._statement_prefix = f"{self._table_prefix}{statement_digest.hex()[:32]}/"
+        self._statement_prefix = format_statement_prefix(next(iter(deletion_counts)), statement_digest)
         self._record_key = self._statement_prefix + name
         self._assignment_key = self._get_assignment_key(self._record_key)
         self._fence: dict[str, int] = {}

@@ -30,7 +30,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import PreparedInsert, QueryRequest, QueryResult, StreamedResult, User
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
-from draftmark.gateway.insert_attempts import AttemptRecord, InsertAttempt
+from draftmark.gateway.insert_attempts import AttemptRecord, InsertAttempt, format_statement_prefix
 from draftmark.gateway.sql_views import check_name_is_free
 from draftmark.gateway.users import require_privilege
 from draftmark.gateway.view_cache import ViewCache
@@ -58,6 +58,10 @@ def _build_conflict_error(cause: str) -> DraftmarkError:
     message = f"an earlier attempt of this INSERT failed and may have stored some rows, and {cause} since"
     advice = "this attempt is refused; delete any earlier rows, since the next attempt stores all of its own"
     return DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, f"{message}, so {advice}")
+
+
+def _combine_digests(user: User, statement_digests: list[bytes]) -> bytes:
+    return hashlib.sha256(b"".join([user.user_id, *statement_digests])).digest()
 
 
 def _describe_failure(error: DraftmarkError, outcome: str) -> DraftmarkError:
@@ -181,7 +185,7 @@ class TableWriter:
                 raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
             by_table_id.setdefault(insert.schema.table_id, []).append(insert)
         tables, sender = list(by_table_id.values()), _BatchSender(self._insert_rows, user, deadline)
-        digest = hashlib.sha256(b"".join([user.user_id, *(insert.statement_digest for insert in inserts)])).digest()
+        digest = _combine_digests(user, [insert.statement_digest for insert in inserts])
         request_id = request.attempt[0] if request.attempt else uuid.uuid4().hex
         own_key = hashlib.sha256(digest + request_id.encode()).hexdigest()[:32] + "/keyed"
         # A table with a primary key resumes no other request, whose rows may have been replaced since. If the rows of
@@ -205,13 +209,24 @@ class TableWriter:
                 await wait_for_rows(sender.last_tick)
             elif resumable_tables:
                 schemas = [each[0].schema for each in resumable_tables]
+                previous = _combine_digests(user, [each.previous_digest or each.statement_digest for each in inserts])
+                if previous != digest and await self._coordinator.read_prefix(
+                    format_statement_prefix(schemas[0].table_id, previous)
+                ):
+                    digest = previous
                 await self._run_attempt(digest, schemas, request, deadline, store_resumable_tables, require_client)
             else:
                 require_client()
                 await sender.store_tables(keyed_tables, own_key)
                 await wait_for_rows(sender.last_tick)
         except DraftmarkError as error:
-            raise (_describe_interruption(error, sender.has_sent_rows) if error.retryable else error) from None
+            if error.retryable:
+                raise _describe_interruption(error, sender.has_sent_rows) from None
+            if not sender.last_tick or error.code in (ErrorCode.IDEMPOTENCY_CONFLICT, ErrorCode.INTERNAL):
+                raise
+            if error.code is ErrorCode.UNKNOWN_TABLE:  # A repetition goes to the table that has taken the name.
+                raise _describe_interruption(DraftmarkError(ErrorCode.UNAVAILABLE, error.message), True) from None
+            raise _describe_failure(error, "the rows of the transaction's earlier tables are stored") from None
 
     def _reads_own_tables(self, inserts: Sequence[PreparedInsert]) -> bool:
         relations, table_ids = self._catalog.relations, {insert.schema.table_id for insert in inserts}

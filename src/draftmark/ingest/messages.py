@@ -19,6 +19,7 @@ class WriteOrder(msgspec.Struct, frozen=True, array_like=True):
     keyed_age_s: float | None = None  # Since the start of its latest write to a table with a primary key, if any.
     is_resent: bool = False  # Whether the previous entry was refused.
     is_deletion: bool = False
+    kept_entry_id: int = 0  # Of a refused entry that the primary has kept, which replaces that of the request.
 
 
 class WriteRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -31,6 +32,7 @@ class WriteResponse(msgspec.Struct, frozen=True, array_like=True):
     results: bytes  # The input of storage.commands.decode_results.
     time: PrimaryTime | None = None
     is_refused: bool = False  # Because of `order`. No command was applied.
+    kept_entry_id: int = 0  # If the primary keeps the refused entry, so that it need not be sent again.
 
 
 class CloseTickRequest(msgspec.Struct, frozen=True):

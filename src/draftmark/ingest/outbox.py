@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.messages import WRITE, WriteOrder, WriteRequest
+from draftmark.ingest.messages import WRITE, WriteOrder, WriteRequest, WriteResponse
 from draftmark.ingest.write_order import PrimaryClock, Sender, confirm_senders
 from draftmark.replication.client import ShardClient
 from draftmark.storage.commands import AppendRows, CloseTick, Command, Result, decode_results, encode_entry
@@ -25,6 +25,7 @@ MAX_ENTRY_BYTES = 8 << 20  # Of uncompressed rows. A larger command shares its e
 MAX_SHARED_COMMAND_BYTES = 32 << 20  # The shard might refuse a larger command, so it has an entry to itself.
 MIN_LARGE_ENTRY_BYTES = 1 << 20
 MAX_ENTRY_DURATION_S = 1.5
+_MAX_CONFIRMATION_COUNT = 3
 _MAX_SMALL_COMMAND_COUNT = 16_384  # Per entry.
 _COMMAND_OVERHEAD_BYTES = 128
 _COLUMN_OVERHEAD_BYTES = 48  # Each command has its schema, which takes up to four times this per column.
@@ -80,6 +81,11 @@ class EntryWindow:
                 max(min(self._max_count, len(self._senders)) / 2, 1) if is_slow else self._max_count + 0.25
             )
         self._senders.discard(outbox)
+
+
+def _measure_keyed_age_s(items: list[_QueuedCommand]) -> float | None:
+    start_times_s = [sender.start_time_s for item in items if item.is_keyed for sender in item.senders]
+    return time.monotonic() - max(start_times_s) if start_times_s else None
 
 
 class ShardOutbox:
@@ -171,7 +177,7 @@ class ShardOutbox:
             sent_at_s = time.monotonic()
             self._unanswered_since_s = self._unanswered_since_s or sent_at_s
             try:
-                response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
+                response = await self._write_entry(request, items)
             except DraftmarkError as error:
                 self._window.release_slot(self, None)
                 self.last_error = error.message
@@ -185,8 +191,6 @@ class ShardOutbox:
                 continue
             self._window.release_slot(self, None if response.is_refused else time.monotonic() - sent_at_s)
             self._unanswered_since_s = None
-            if response.time:
-                self._clock.add_sample(response.time)
             if response.is_refused:
                 self._requeue_commands(items)
                 self._is_flush_requested = self._is_resending = True
@@ -198,11 +202,28 @@ class ShardOutbox:
                 if item.future is not None and not item.future.done():
                     item.future.set_result(result)
 
+    async def _write_entry(self, request: WriteRequest, items: list[_QueuedCommand]) -> WriteResponse:
+        """Confirm a refused entry that the primary has kept, unless one of its clients has left."""
+        senders = [sender for item in items for sender in item.senders]
+        for attempt_index in range(_MAX_CONFIRMATION_COUNT + 1):
+            response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
+            if response.time is None:  # A new primary of release 0.5.0 would apply only the empty entry.
+                return WriteResponse(b"", is_refused=True) if attempt_index else response
+            self._clock.add_sample(response.time, response.is_refused)
+            if not response.kept_entry_id:
+                break
+            confirmed_time_s = await confirm_senders()
+            if any(sender.is_abandoned for sender in senders):
+                break
+            confirmed_time = self._clock.convert_time(confirmed_time_s)
+            order = WriteOrder(confirmed_time, _measure_keyed_age_s(items), True, kept_entry_id=response.kept_entry_id)
+            request = WriteRequest(self.shard_id, memoryview(encode_entry([CloseTick(0)])), order)
+        return response
+
     async def _build_request(self, items: list[_QueuedCommand]) -> WriteRequest:
         """A piece of an abandoned write gets an expired lease, unless only a deletion can override it and none has."""
         confirmed_time_s = min((sender.start_time_s for item in items for sender in item.senders), default=math.inf)
-        keyed_times_s = [sender.start_time_s for item in items if item.is_keyed for sender in item.senders]
-        if is_confirmed := bool(keyed_times_s) or confirmed_time_s <= self._refusal_time_s:
+        if is_confirmed := _measure_keyed_age_s(items) is not None or confirmed_time_s <= self._refusal_time_s:
             confirmed_time_s = await confirm_senders()
         commands = [item.renew_leases() if item.renew_leases else item.command for item in items]
         for index, (item, command) in enumerate(zip(items, commands, strict=True)):
@@ -213,7 +234,7 @@ class ShardOutbox:
         entry = memoryview(encode_entry(commands))
         order = WriteOrder(
             self._clock.convert_time(confirmed_time_s) if confirmed_time_s < math.inf else None,
-            time.monotonic() - max(keyed_times_s) if keyed_times_s else None,
+            _measure_keyed_age_s(items),
             self._is_resending,
         )
         return WriteRequest(self.shard_id, entry, order)

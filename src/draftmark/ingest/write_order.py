@@ -2,8 +2,8 @@
 
 An entry with rows states a time at which all of their clients were still waiting. The shard's primary refuses it if it
 has accepted an overriding write, one to a table with a primary key or a deletion, that began after that time. The
-gateway then sends the rows again, without those of the clients that have left. All times are on the primary's monotonic
-clock, of which a gateway keeps a lower bound.
+gateway then confirms the entry, or sends it again without the rows of the clients that have left. All times
+are on the primary's monotonic clock, of which a gateway keeps a lower bound.
 """
 
 import asyncio
@@ -17,7 +17,9 @@ from draftmark.ingest.messages import WRITE, PrimaryTime, WriteOrder, WriteReque
 from draftmark.replication.client import ShardClient
 from draftmark.storage.commands import CloseTick, encode_entry
 
-_MAX_CLOCK_DRIFT = 0.001
+_MAX_CLOCK_DRIFT = 0.05
+_KEEP_ENTRY_S = 5.0
+_MAX_KEPT_BYTES = 64 << 20  # For each shard.
 _MAX_HOLD_S = 1.0
 _DISCONNECT_ITERATION_COUNT = 8  # Of the event loop, from reading the end of a connection to `Sender.is_abandoned`.
 
@@ -54,10 +56,10 @@ class PrimaryClock:
         self._sample = PrimaryTime(0, 0.0)
         self._sample_time_s = 0.0
 
-    def add_sample(self, sample: PrimaryTime) -> None:
-        """Keep the sample that was delayed least."""
+    def add_sample(self, sample: PrimaryTime, is_refusal: bool) -> None:
+        """Keep the sample that was delayed least. The cause of a refusal may be a bound that has run ahead."""
         bound = self.convert_time(time_s := time.monotonic())
-        if sample.primary_id != bound.primary_id or sample.time_s > bound.time_s:
+        if is_refusal or sample.primary_id != bound.primary_id or sample.time_s > bound.time_s:
             self._sample, self._sample_time_s = sample, time_s
 
     def convert_time(self, local_time_s: float) -> PrimaryTime:
@@ -72,6 +74,18 @@ class WriteFence:
         self._primary_id = 1 + secrets.randbits(62)
         self._deletion_time_s = self._keyed_start_time_s = time.monotonic()
         self._hold_end_time_s = -math.inf
+        self._kept_entries: dict[int, memoryview] = {}
+
+    def keep_entry(self, entry: memoryview) -> int:
+        """Return the id of a refused entry, or 0. On a slow link, a second transfer would be overtaken too."""
+        if len(entry) + sum(map(len, self._kept_entries.values())) > _MAX_KEPT_BYTES:
+            return 0
+        self._kept_entries[entry_id := 1 + secrets.randbits(62)] = entry
+        asyncio.get_running_loop().call_later(_KEEP_ENTRY_S, self.take_entry, entry_id)
+        return entry_id
+
+    def take_entry(self, entry_id: int) -> memoryview | None:
+        return self._kept_entries.pop(entry_id, None)
 
     def read_time(self) -> PrimaryTime:
         return PrimaryTime(self._primary_id, time.monotonic())

@@ -44,13 +44,17 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
         for command in () if has_rows else decode_entry(request.entry):
             if isinstance(command, PurgeRows):
                 await resolver.prepare_purge(request.shard_id, command)
-        fence = None
+        fence, entry = None, request.entry
         if request.order:
             primary, fence = await get_fence(request.shard_id)
+            if request.order.kept_entry_id:
+                if (kept_entry := fence.take_entry(request.order.kept_entry_id)) is None:
+                    return WriteResponse(b"", fence.read_time(), is_refused=True)
+                entry, has_rows = kept_entry, has_bulk_data(kept_entry)
             if not await fence.admit_entry(request.order) or primary is not host.get_primary(request.shard_id):
-                return WriteResponse(b"", fence.read_time(), is_refused=True)
+                return WriteResponse(b"", fence.read_time(), True, fence.keep_entry(entry))
         # A reader of a follower's rows waits for a later tick, which applies them too.
-        results = await host.propose(request.shard_id, request.entry, is_awaited=not has_rows)
+        results = await host.propose(request.shard_id, entry, is_awaited=not has_rows)
         return WriteResponse(results, fence.read_time() if fence else None)
 
     async def close_tick(request: CloseTickRequest) -> CloseTickResponse:

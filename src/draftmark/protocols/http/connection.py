@@ -13,6 +13,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation
 from draftmark.gateway.api import User
 from draftmark.protocols.connection_limit import ConnectionLimit
+from draftmark.protocols.disconnection import require_open_connection
 from draftmark.protocols.http.channel import Channel
 from draftmark.protocols.http.messages import Request
 
@@ -205,6 +206,7 @@ class HttpConnection(asyncio.Protocol):
     async def _serve_request(self, request: Request) -> None:
         channel = self._channel
         try:
+            require_open_connection(channel.transport)  # An abandoned write must not pass for a current one.
             if b"expect" in request.headers and request.version == "1.1" and not request.is_complete:
                 channel.write_buffers([b"HTTP/1.1 100 Continue\r\n\r\n"])
             await self._answer_request(self, request)

@@ -20,7 +20,7 @@ _MAX_COPIED_BYTES = 64 << 10
 _ANSWER_FIELD_NAMES = (
     *("confidence", "watermark", "status", "lagging_shards", "max_error_met", "rows_scanned", "command"),
     *("bound_indices", "may_be_empty_index", "retained_since", "now", "group_ids", "schema_id", "time_bucket_us"),
-    "float_indices",
+    *("float_indices", "rows_watermark"),
 )
 
 
@@ -114,6 +114,7 @@ def _list_answer_values(result: QueryResult, schema: pa.Schema) -> tuple[Any, ..
         result.schema_id,
         result.time_bucket_us,
         None if result.schema_id is None else _list_float_indices(schema),  # Both are for the console.
+        result.rows_watermark,
     )
 
 

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
+from draftmark.protocols.disconnection import require_open_connection
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import FrontendDecoder
 
@@ -113,6 +114,7 @@ class PostgresConnection:
     def require_client(self) -> None:
         if self._reader.is_disconnected:
             raise ConnectionResetError("the client closed the connection")
+        require_open_connection(self._writer.transport)
 
     @contextmanager
     def watch_disconnect(self, on_disconnect: Callable[[], None]) -> Iterator[None]:

@@ -125,7 +125,8 @@ class Executor:
         if not literals or get_active_formats().messages < 2:  # Release 0.5.0 hashes the text with its typed literals.
             return insert
         text = msgspec.msgpack.encode((statement.fragments, statement.parameter_indices))
-        return dataclasses.replace(insert, statement_digest=hashlib.sha256(text + values_digest).digest())
+        digest = hashlib.sha256(text + values_digest).digest()
+        return dataclasses.replace(insert, statement_digest=digest, previous_digest=insert.statement_digest)
 
     async def commit_inserts(self, inserts: Sequence[PreparedInsert]) -> None:
         key = self._settings.values[IDEMPOTENCY_KEY_SETTING]
