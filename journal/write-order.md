@@ -62,6 +62,7 @@ fixes, and the host slowed down during the runs, so these show only that no larg
 | The statements of an abandoned pipeline ran as current writes, and so did a batch that a paused gateway read together with its connection's end. | The event loop had stopped reading the socket, or not yet polled it. | A write first asks the kernel, with `POLLRDHUP`. |
 | The Python client missed its own `INSERT` while the watermark stalled. | The answer now had the published watermark, and nothing carried that of the rows. | `rows_watermark` does. |
 | An `INSERT` with parameters that was interrupted before `finalize-upgrade`, and repeated after it, was stored twice. | Its digest changes then. | A record under the previous digest is resumed. That costs such a statement one read of the coordinator. |
+| A transaction with a statement without rows, interrupted on 0.5.0 and repeated on a later gateway, was stored twice. | Such a table now has a key too, which shifts those of the others. | A record or key in the earlier numbering is resumed. The other direction, during a rolling upgrade, is still open. |
 | A transaction beside `replace_with` got a final error after it had stored rows. | Only retryable errors stated the outcome. | That error is retryable, and the others say what is stored. |
 
 ## Limits

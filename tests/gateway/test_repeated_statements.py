@@ -10,10 +10,12 @@ import psycopg
 import pytest
 from psycopg.pq import ExecStatus
 
+from draftmark.catalog.ticks import format_watermark
 from draftmark.coordinator.copies import UncopiedChangeError
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.insert_attempts import InsertAttempt
+from draftmark.gateway.insertion import _combine_digests
 from draftmark.gateway.served_view import ServedView
 from draftmark.ingest.writer import BatchWriter
 from draftmark.protocols.postgres.server import start_postgres_server
@@ -271,7 +273,9 @@ def test_answer_of_an_insert_has_a_published_watermark(session, run_in_gateway, 
         gateway._wait_for_rows, gateway._view_cache.notify_write = AsyncMock(), Mock()
         return await gateway.execute_statement(request, user)
 
-    assert run_in_gateway(run_insert).watermark <= session.run_query("SELECT 1", mode="exact")["watermark"]
+    result = run_in_gateway(run_insert)
+    assert result.rows_watermark == format_watermark(1 << 55)
+    assert result.watermark <= session.run_query("SELECT 1", mode="exact")["watermark"]
 
 
 def test_insert_that_was_interrupted_before_the_finalization_is_resumed(session, interrupt_commit, run_in_gateway):
@@ -307,3 +311,22 @@ def test_transaction_that_loses_its_second_table_says_that_rows_are_stored(sessi
     with pytest.raises(DraftmarkError, match="any part of its rows may be stored") as raised:
         run_in_gateway(commit_inserts)
     assert raised.value.retryable and read_rows(session, tables[0]) == [[1]]
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+def test_attempt_of_the_previous_release_that_omitted_an_empty_table_is_resumed(session, run_in_gateway, key):
+    empty, filled = (session.create_table("n BIGINT") for _ in range(2))
+    statements = f"INSERT INTO {empty} SELECT 1 WHERE false", f"INSERT INTO {filled} VALUES (1)"
+    request = QueryRequest("", idempotency_key=key)
+
+    async def commit_twice(gateway, user):
+        inserts = [await gateway.prepare_insert(QueryRequest(sql), user) for sql in statements]
+        writer, digest = gateway._table_writer, _combine_digests(user, [each.statement_digest for each in inserts])
+        attempt = InsertAttempt(writer._coordinator, digest, {inserts[1].schema.table_id: 0}, None)
+        await attempt._fence_earlier_attempts()
+        await attempt.record_failure()
+        await gateway.insert_rows(inserts[1].schema, inserts[1].rows, key or attempt.record.idempotency_key, user)
+        await gateway.commit_inserts(inserts, request, user, Mock())
+
+    run_in_gateway(commit_twice)
+    assert read_rows(session, filled) == [[1]]

@@ -24,7 +24,7 @@ from draftmark.catalog.ticks import parse_watermark
 from draftmark.concurrency.query_budget import charge_bytes
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.copies import UncopiedChangeError
-from draftmark.coordinator.records import encode_record, get_table_key
+from draftmark.coordinator.records import decode_record, encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import PreparedInsert, QueryRequest, QueryResult, StreamedResult, User
@@ -62,6 +62,10 @@ def _build_conflict_error(cause: str) -> DraftmarkError:
 
 def _combine_digests(user: User, statement_digests: list[bytes]) -> bytes:
     return hashlib.sha256(b"".join([user.user_id, *statement_digests])).digest()
+
+
+def _derive_table_key(idempotency_key: str, table_index: int) -> str:
+    return f"{idempotency_key}/{table_index}" if table_index else idempotency_key
 
 
 def _describe_failure(error: DraftmarkError, outcome: str) -> DraftmarkError:
@@ -129,7 +133,7 @@ class _BatchSender:
     async def store_tables(self, tables: _Tables, idempotency_key: str) -> None:
         """A table has several batches if its columns have changed between its statements."""
         for index, inserts in enumerate(tables):
-            table_key = f"{idempotency_key}/{index}" if index else idempotency_key
+            table_key = _derive_table_key(idempotency_key, index)
             parts = [list(group) for _, group in groupby(inserts, lambda insert: insert.schema.columns)]
             for part_index, part in enumerate(parts):
                 rows = pa.concat_tables(insert.rows for insert in part)
@@ -185,7 +189,10 @@ class TableWriter:
                 raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
             by_table_id.setdefault(insert.schema.table_id, []).append(insert)
         tables, sender = list(by_table_id.values()), _BatchSender(self._insert_rows, user, deadline)
-        digest = _combine_digests(user, [insert.statement_digest for insert in inserts])
+        try:
+            digest, tables = await self._find_identity(inserts, tables, request.idempotency_key, user)
+        except DraftmarkError as error:
+            raise (_describe_interruption(error, False) if error.retryable else error) from None
         request_id = request.attempt[0] if request.attempt else uuid.uuid4().hex
         own_key = hashlib.sha256(digest + request_id.encode()).hexdigest()[:32] + "/keyed"
         # A table with a primary key resumes no other request, whose rows may have been replaced since. If the rows of
@@ -209,11 +216,6 @@ class TableWriter:
                 await wait_for_rows(sender.last_tick)
             elif resumable_tables:
                 schemas = [each[0].schema for each in resumable_tables]
-                previous = _combine_digests(user, [each.previous_digest or each.statement_digest for each in inserts])
-                if previous != digest and await self._coordinator.read_prefix(
-                    format_statement_prefix(schemas[0].table_id, previous)
-                ):
-                    digest = previous
                 await self._run_attempt(digest, schemas, request, deadline, store_resumable_tables, require_client)
             else:
                 require_client()
@@ -227,6 +229,33 @@ class TableWriter:
             if error.code is ErrorCode.UNKNOWN_TABLE:  # A repetition goes to the table that has taken the name.
                 raise _describe_interruption(DraftmarkError(ErrorCode.UNAVAILABLE, error.message), True) from None
             raise _describe_failure(error, "the rows of the transaction's earlier tables are stored") from None
+
+    async def _find_identity(
+        self, inserts: Sequence[PreparedInsert], tables: _Tables, idempotency_key: str | None, user: User
+    ) -> tuple[bytes, _Tables]:
+        """Return the digest of a transaction and the tables that get a key, as its unfinished attempt had them.
+
+        Until `finalize-upgrade`, parameters have another digest. Release 0.5.0 also omitted the tables without rows.
+        """
+        digest = _combine_digests(user, [insert.statement_digest for insert in inserts])
+        filled_tables = [each for each in tables if any(insert.rows.num_rows for insert in each)]
+        if idempotency_key is not None:
+            for index, (table, filled) in enumerate(zip(tables, filled_tables, strict=False)):
+                if table is not filled:
+                    is_used = await self._find_used_keys(filled[0].schema, [_derive_table_key(idempotency_key, index)])
+                    return digest, filled_tables if is_used else tables
+            return digest, tables
+        previous = _combine_digests(user, [insert.previous_digest or insert.statement_digest for insert in inserts])
+
+        async def read_records(candidates: _Tables) -> list[AttemptRecord]:
+            for schema in (each[0].schema for each in candidates if not each[0].schema.primary_key):
+                entries = await self._coordinator.read_prefix(format_statement_prefix(schema.table_id, previous))
+                return [decode_record(entry.value, AttemptRecord) for entry in entries.values()]
+            return []
+
+        if len(filled_tables) < len(tables) and any(not each.start_tick for each in await read_records(filled_tables)):
+            return previous, filled_tables
+        return previous if previous != digest and await read_records(tables) else digest, tables
 
     def _reads_own_tables(self, inserts: Sequence[PreparedInsert]) -> bool:
         relations, table_ids = self._catalog.relations, {insert.schema.table_id for insert in inserts}

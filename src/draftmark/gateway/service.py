@@ -389,11 +389,16 @@ class GatewayService:
     async def _write_rows(
         self, statement: Insert | CreateTableAs, request: QueryRequest, user: User, backlog_entry: BacklogEntry
     ) -> QueryResult:
-        timeout_s = get_timeout_s(request, _INSERT_TIMEOUT_S)
+        timeout_s, rows_tick = get_timeout_s(request, _INSERT_TIMEOUT_S), 0
+
+        async def wait_for_rows(tick: int) -> None:
+            nonlocal rows_tick
+            await self._wait_for_rows(rows_tick := tick)
+
         if isinstance(statement, Insert):
             insert = await self._evaluate_insert(statement, request, user, backlog_entry)
             command, deadline = insert.command, time.monotonic() + timeout_s
-            await self._table_writer.store_inserts([insert], request, user, deadline, self._wait_for_rows)
+            await self._table_writer.store_inserts([insert], request, user, deadline, wait_for_rows)
         else:
             await self._catalog.refresh(timeout_s)
             user = await self._authorize_user(user, "writer", timeout_s)
@@ -407,11 +412,14 @@ class GatewayService:
                 if statement.has_data:
                     result = await self._run_exact_query(statement.select, request, user, backlog_entry)
                 create_table = self._table_writer.create_table
-                row_count = await create_table(statement, columns, result, user, timeout_s, self._wait_for_rows)
+                row_count = await create_table(statement, columns, result, user, timeout_s, wait_for_rows)
                 command = f"SELECT {row_count}" if statement.has_data else command
             else:
-                await self._wait_for_rows(0)
-        return label_result(pa.table({}), request, self._view_cache.latest_view, command)
+                await wait_for_rows(0)
+        result = label_result(pa.table({}), request, view := self._view_cache.latest_view, command)
+        return (
+            dataclasses.replace(result, rows_watermark=format_watermark(rows_tick)) if rows_tick > view.tick else result
+        )
 
     async def insert_rows(
         self,
