@@ -18,6 +18,8 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [Learned controls](learned-controls.md)
 - [What `max_error_met` must cover](selection-errors.md)
 - [Selection by an estimate, in any stage](selection-in-outer-queries.md)
+- [Selections have three values](three-valued-selections.md)
+- [Recorded weaknesses of estimates that remain](estimates-that-stay-poor.md)
 - [The attack corpus on synopses](attack-corpus-on-synopses.md)
 - [Deleting the mixtures](deleting-the-mixtures.md)
 - [The auditor's test](auditor.md)
@@ -31,6 +33,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [The byte format of a synopsis](synopsis-coding.md)
 - [The nodes' jobs: plans, deltas, windows, additions and subtractions](synopsis-jobs.md)
 - [Scheduling synopses](synopsis-schedule.md)
+- [Atypical windows](atypical-windows.md)
 - [The nodes' CPU per row, and the cost of a small batch](node-cpu.md)
 - [Sending models to gateways](model-transfer.md)
 - [Isolating tables in model refresh](table-isolation.md)
@@ -73,6 +76,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 
 - [The SQL front end](sql-front-end.md)
 - [Everyday SQL: views, INSERT, streamed rows and text keys](everyday-sql.md)
+- [One bound on the evaluation of expressions](bounded-evaluation.md)
 - [Row expressions, joins and the rest of an analyst's SQL](row-expressions-and-joins.md)
 - [Intervals of expressions](intervals-of-expressions.md)
 - [The PostgreSQL protocol](postgres-protocol.md)
@@ -87,6 +91,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 ## Ingest and storage
 
 - [Exactly-once writes with bounded memory](exactly-once.md)
+- [An abandoned write is not stored after a later one](write-order.md)
 - [Ingest throughput](ingest-throughput.md)
 - [One piece per host](host-pieces.md)
 - [A retry after `recover-shard` stores the lost rows](lost-pieces.md)
@@ -107,6 +112,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [The replication simulator](replication-simulator.md)
 - [The coordinator and the controller](coordinator.md)
 - [Rebuilding a lost coordinator](coordinator-rebuild.md)
+- [Recorded limits of recovery and retention in 0.5.0](limits-of-recovery-0.5.0.md)
 - [Assumptions about etcd](etcd-assumptions.md)
 - [The topology's fan-out](topology-fanout.md)
 - [Controller handover and manifest recovery](controller-handover.md)
@@ -140,6 +146,7 @@ A section "Details of version 0.5.0" has the mechanisms and rare cases that the 
 - [A check of combined features for lost, repeated and wrong rows](combined-row-check.md)
 - [An independent attack on coverage](coverage-attack.md)
 - [The known bugs of 0.3.0](known-bugs.md)
+- [The known bugs of 0.5.0](known-bugs-0.5.0.md)
 - [Bugs of SQL, the PostgreSQL protocol and the console, after 0.4.0](bugs-of-sql-and-clients.md)
 - [Reports on loading, streams and backups in 0.4.0](reports-on-loading-streams-and-backups.md)
 - [Caveats of access and resources](caveats-of-access-and-resources.md)

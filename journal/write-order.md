@@ -58,12 +58,15 @@ fixes, and the host slowed down during the runs, so these show only that no larg
 | Find | Cause | Fix |
 |---|---|---|
 | On a link of 100 Mbit/s, a trickle through another gateway kept every large keyed batch from being stored. | A refused entry was sent whole again, and overtaken again during that transfer. The hold of 1 s was too short. | The primary keeps the entry, and the confirmation is a small message. |
+| Repeated `TRUNCATE` of another table made plain batches on such a link four times slower. | The same | The same |
 | A gateway whose clock had run 2% fast stored nothing, and resent in a loop. | Its bound was ahead of the primary's clock, and only a later sample could replace it. The allowance was 0.1%. | The allowance is the manual's 5%, and a refusal replaces the bound. |
 | The statements of an abandoned pipeline ran as current writes, and so did a batch that a paused gateway read together with its connection's end. | The event loop had stopped reading the socket, or not yet polled it. | A write first asks the kernel, with `POLLRDHUP`. |
 | The Python client missed its own `INSERT` while the watermark stalled. | The answer now had the published watermark, and nothing carried that of the rows. | `rows_watermark` does. |
 | An `INSERT` with parameters that was interrupted before `finalize-upgrade`, and repeated after it, was stored twice. | Its digest changes then. | A record under the previous digest is resumed. That costs such a statement one read of the coordinator. |
 | A transaction with a statement without rows, interrupted on 0.5.0 and repeated on a later gateway, was stored twice. | Such a table now has a key too, which shifts those of the others. | A record or key in the earlier numbering is resumed. The other direction, during a rolling upgrade, is still open. |
 | A transaction beside `replace_with` got a final error after it had stored rows. | Only retryable errors stated the outcome. | That error is retryable, and the others say what is stored. |
+
+One find stays open: a Python client with a cached table id, whose first attempt is lost, cannot tell an earlier rename from one during its call, and refuses.
 
 ## Limits
 

@@ -21,7 +21,7 @@ import pytest
 
 import draftmark
 from draftmark.client import batching, connection
-from draftmark.errors import ErrorCode
+from draftmark.errors import DraftmarkError, ErrorCode
 from tests.client.test_commands import age_table
 
 
@@ -338,3 +338,19 @@ def test_forked_process_has_its_own_connections():
         parent_port, child_port, _ = subprocess.check_output(command, timeout=120).split()
         server.shutdown()
     assert child_port != parent_port
+
+
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="a stale id cannot be told from a rename during the call")
+def test_insert_that_loses_its_gateway_follows_an_earlier_rotation(client, monkeypatch):
+    name = f"t_{uuid.uuid4().hex[:12]}"
+    client.query(f"CREATE TABLE {name} (id BIGINT)")
+    client.insert(name, {"id": [1]})
+    for sql in (f"ALTER TABLE {name} RENAME TO {name}_old", f"CREATE TABLE {name} (id BIGINT)"):
+        client.query(sql)
+
+    def lose_connection(*arguments, **options):
+        monkeypatch.undo()
+        raise httpx.ReadError("the gateway was killed")
+
+    monkeypatch.setattr(client._transport._get_http_client(), "request", lose_connection)
+    assert client.insert(name, {"id": [2]}).row_count == 1
