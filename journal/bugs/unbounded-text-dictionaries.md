@@ -13,9 +13,18 @@ A new text with seven values had "too many distinct values".
 | A delta or window under an earlier plan had no strata for an added text, and a subtraction dropped them. | Both add the set. |
 
 With only those limits, no query was refused, but the cache still reached 1,226 MB: each tick had 30 MB of text, and a gateway holds several views. So a delta also omits a column
-with over 2 MiB of long values that its plan does not know, if most have one row. Now the cache stays near 120 MB.
+with over 8 MiB of long values that its plan does not know, if the Chao1 estimate of their domain exceeds 32 MiB, as for a plan. Now the cache stays near 120 MB.
 
 A window that lost a column is [atypical](../atypical-windows.md): earlier windows keep the column, and the plan expires.
+
+## Regressions
+
+The independent test of this fix found these.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After 20,000 URLs gave way to 30,000 others, 7.5 MB in all, 118 of 120 estimates that read them were refused. | A delta omitted 2 MiB of new values if most had one row, but any large domain looks so in one tick. Its window was fitted again and had the column, so the plan never expired. | The rule above. Such a window also expires the plan. |
+| With one node upgraded, 20,000 new texts stopped all estimates of the table. | A merger of 0.5.0 attached a sample that lacked the column to its strata. | Until `finalize-upgrade`, neither a delta nor a sum on a node omits sampled texts. Gateways still do. |
 
 **Cost.** `GROUP BY` of a text with over 524,288 values in the windows of one plan needs a scan, also for a short time range.
 

@@ -209,6 +209,27 @@ def test_delta_omits_new_long_texts_that_are_distinct(shared, repeat_count, is_o
     assert (delta.dictionaries["status"].nbytes < 1000) == ("status" not in delta.sample.columns) == is_omitted
 
 
+@pytest.mark.parametrize(
+    ("codes", "text_bytes"),
+    [(np.random.default_rng(0).integers(60_000, size=ROW_COUNT), 400), (np.arange(ROW_COUNT), 150)],
+    ids=["domain of 24 MB", "distinct values of 6 MB"],
+)
+def test_delta_keeps_new_long_texts_that_fit_into_a_sum(shared, codes, text_bytes):
+    schema, rows = create_rows(10, status=pa.array([f"{code:0{text_bytes}}" for code in codes]).dictionary_encode())
+    delta = build_file(schema, shared, True, [rows]).decode_synopsis()
+    assert "status" in delta.sample.columns and ("status",) in list_set_columns(delta)
+
+
+def test_deltas_and_their_sum_keep_sampled_texts_until_the_upgrade_is_finalized(shared, monkeypatch, previous_formats):
+    texts = [f"{index:0300}" for index in range(ROW_COUNT)]
+    schema, rows = create_rows(10, status=pa.array(texts).dictionary_encode())
+    assert "status" in build_file(schema, shared, True, [rows]).decode_synopsis().sample.columns
+    monkeypatch.setattr(dictionary_limits, "MAX_DICTIONARY_BYTES", 1_000_000)
+    rows, ticks = fit_ticks(shared, texts)
+    check_synopsis(total := merge_synopses(ticks), rows)
+    assert "status" in total.sample.columns and ("status",) not in list_set_columns(total)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="times outside a plan's ranges share one bucket")
 def test_stray_future_times_leave_the_buckets_of_a_later_plan(shared):
     times = draw_columns(np.random.default_rng(11), ROW_COUNT)["ts"].cast(pa.int64()).to_numpy()

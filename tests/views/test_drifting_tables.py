@@ -209,6 +209,18 @@ def test_drift_leaves_the_intervals_of_earlier_rows_and_renews_the_plan(tmp_path
     run_scenario(tmp_path, scenario)
 
 
+def test_plan_expires_if_its_deltas_omit_a_text_that_their_window_lists(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        await (table := DriftingTable(monkeypatch)).create(cluster)
+        assert not (await table.wait_for_windows()).plan.is_expired
+        monkeypatch.setattr(dictionary_limits, "_MAX_NEW_TEXT_BYTES", 1_000_000)
+        await table.insert_batch("payloads")
+        view = await table.wait_for_windows()
+        assert "note" in (await table.decode_files(view))[-1].sample.columns and view.plan.is_expired
+
+    run_scenario(tmp_path, scenario)
+
+
 def test_window_that_version_3_has_thinned_is_fitted_again_after_the_upgrade(tmp_path, monkeypatch):
     fit_synopsis, describe_file = reports.fit_synopsis, model_builder._describe_file
 

@@ -31,7 +31,7 @@ from draftmark.controller.view import PlanFit
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.fitting import drift, files, pilots
-from draftmark.model.fitting.consistency import InconsistentPartsError
+from draftmark.model.fitting.consistency import InconsistentPartsError, MissingSampleColumnError
 from draftmark.model.fitting.dictionary_limits import omit_new_texts
 from draftmark.model.fitting.files import EncodedFile
 from draftmark.model.fitting.learned_controls import list_set_columns
@@ -78,6 +78,10 @@ def _is_delta(job: BuildDelta | BuildWindow | AddFiles | SubtractRows) -> bool:
     return job.is_delta if isinstance(job, AddFiles | SubtractRows) else isinstance(job, BuildDelta)
 
 
+def _has_single_plan(job: BuildWindow) -> bool:
+    return all(each.plan and each.plan.digest == job.plan.digest for each in job.deltas)
+
+
 def _verify_row_count(request: BuildModelRequest, synopsis: Synopsis | None) -> Synopsis:
     if synopsis is None or synopsis.row_count != request.row_count:
         message = f"the model covers {synopsis.row_count if synopsis else 0} rows"
@@ -100,10 +104,7 @@ def _describe_file(
     assert not isinstance(job, BuildPlan)
     is_plan_expired = isinstance(job, BuildWindow) and (
         files.has_plan_expired(shared, request.table_row_count, synopsis, SETTINGS)
-        or (
-            all(each.plan and each.plan.digest == job.plan.digest for each in job.deltas)
-            and drift.needs_new_plan(synopsis, shared.plan, limits)
-        )
+        or (_has_single_plan(job) and drift.needs_new_plan(synopsis, shared.plan, limits))
     )
     key_sketch, time_limits = sketch_keys(files.list_keys(synopsis)), files.find_time_limits(synopsis)
     plan_fit = _assess_fit(synopsis, shared.plan, limits, _is_delta(job))
@@ -168,6 +169,7 @@ class ModelBuilder:
             return await self._inspect_file(request, job.inputs[0], limits)
         if isinstance(job, AddFiles):
             return await self._assemble_file(request, job.inputs, b"", limits)
+        has_omitted_texts = False  # If so, the next deltas omit them too, until a plan lists their values.
         try:
             if isinstance(job, BuildWindow) and job.deltas and all(each.plan for each in job.deltas):
                 return await self._attach_deltas(request, job, shared, limits)
@@ -175,12 +177,15 @@ class ModelBuilder:
                 return await self._store_result(built)
         except InconsistentPartsError as error:
             logger.info("fitting %d rows of table %s again: %s", request.row_count, request.schema.name, error)
+            if isinstance(error, MissingSampleColumnError) and isinstance(job, BuildWindow):
+                has_omitted_texts = _has_single_plan(job)
         if isinstance(job, BuildDelta):
             return await self._store_result(await self._build_delta(request, job, shared, limits))
         task = FitTask(_get_result_plan(job), self._create_format(_is_delta(job), limits))
         add_all = await self._collect_reports(request, shared, task)
         finish = functools.partial(_finish_file, request, shared, limits, secrets.randbits(64))
-        return await self._store_result(await self._compute(request, lambda: finish(add_all())))
+        result = await self._store_result(await self._compute(request, lambda: finish(add_all())))
+        return msgspec.structs.replace(result, is_plan_expired=result.is_plan_expired or has_omitted_texts)
 
     async def _build_delta(
         self, request: BuildModelRequest, job: BuildDelta, shared: SharedPlan, limits: FileLimits

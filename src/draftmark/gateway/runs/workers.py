@@ -24,6 +24,7 @@ from draftmark.concurrency.tasks import wait_for_result
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.runs.building import BuildRequest, build_run
 from draftmark.model.estimation.sample_layout import allocate_zeros
+from draftmark.process.formats import FORMAT_VERSION, activate_formats
 from draftmark.storage.model_files import Buffer
 
 logger = logging.getLogger(__name__)
@@ -80,6 +81,7 @@ def _serve_request(connection: socket.socket) -> None:
 
 def _run_worker(connection: socket.socket) -> NoReturn:
     try:
+        activate_formats(FORMAT_VERSION)  # No node reads a run.
         with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
             file.write("1000")  # Its loss costs the least.
         connection.sendall(_LENGTH.pack(os.getpid()))

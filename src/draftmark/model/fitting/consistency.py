@@ -18,6 +18,10 @@ class InconsistentPartsError(ValueError):
     """The rows must be fitted again, with a new sample."""
 
 
+class MissingSampleColumnError(InconsistentPartsError):
+    """A column has strata, but the sample lacks it."""
+
+
 def verify_summaries(report: Synopsis, deltas: Synopsis) -> None:
     """Both have the same rows and schema. A deletion may have left wider limits in `deltas`."""
     for name, summary in report.summaries.items():
@@ -46,7 +50,7 @@ def verify_sample(synopsis: Synopsis) -> None:
     columns = synopsis.sample.columns
     for stratum_set in synopsis.stratum_sets:
         if missing_names := [name for name in stratum_set.columns if name not in columns]:
-            raise InconsistentPartsError(f"column {missing_names[0]!r} has strata, but the sample lacks it")
+            raise MissingSampleColumnError(f"column {missing_names[0]!r} has strata, but the sample lacks it")
         if len(stratum_set.columns) == 1:
             (name,), codes, row_counts = count_strata(stratum_set)
             code_count = len(synopsis.dictionaries[name])

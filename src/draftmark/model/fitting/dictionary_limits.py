@@ -11,14 +11,21 @@ from draftmark.model.fitting.plan import Plan
 from draftmark.model.fitting.resolutions import count_strata
 from draftmark.model.synopsis.parts import Synopsis
 from draftmark.model.synopsis.structure import Structure
+from draftmark.process.formats import get_active_formats
 
 MAX_DICTIONARY_BYTES = 32 << 20  # Of a column with a stratum set, or with long texts.
 MAX_MEAN_TEXT_BYTES = 64  # Shorter texts stay in a sample, whose rows bound their bytes.
 # Several times the limits of a report, since the values of a plan's rows may grow with them.
 MAX_LISTED_VALUE_COUNT = 1 << 19
 MAX_PAIR_COUNT = 2_000_000
-_MAX_NEW_TEXT_BYTES = 2 << 20  # Of one delta.
+_MAX_NEW_TEXT_BYTES = MAX_DICTIONARY_BYTES // 4  # Of one delta.
 _MAX_TOTAL_BYTES = 4 * MAX_DICTIONARY_BYTES  # Of all columns with a stratum set or long texts.
+
+
+def estimate_value_count(frequencies: np.ndarray) -> float:
+    """Return the bias-corrected Chao1 estimate of the table's distinct values."""
+    single_count, double_count = np.sum(frequencies == 1), np.sum(frequencies == 2)
+    return float(np.count_nonzero(frequencies) + single_count * (single_count - 1) / (2 * (double_count + 1)))
 
 
 def compact_dictionary(
@@ -43,12 +50,19 @@ def compact_dictionaries(synopsis: Synopsis) -> Synopsis:
     return replace(synopsis, dictionaries=dictionaries, sample=replace(synopsis.sample, columns=columns))
 
 
+def _can_omit_texts() -> bool:
+    """A merger of cluster version 3 would attach a sample that lacks a column to the strata of that column."""
+    return get_active_formats().messages >= 2
+
+
 def find_oversized_column(
     schema: TableSchema,
     dictionaries: Mapping[str, pa.Array],
     set_columns: Collection[tuple[str, ...]],
     sampled_names: Collection[str],
 ) -> str | None:
+    if not _can_omit_texts():
+        sampled_names = ()
     sizes = {}
     for name, values in dictionaries.items():
         if name in schema.group_columns or ((name,) not in set_columns and name not in sampled_names):
@@ -77,10 +91,12 @@ def limit_dictionaries(synopsis: Synopsis) -> Synopsis:
 
 
 def omit_new_texts(delta: Synopsis, plan: Plan) -> Synopsis:
-    """Omit each column with many long values that `plan` does not know, most of which have one row.
+    """Omit each column with many long values that `plan` lacks, if their estimated domain exceeds the limit of a sum.
 
     Gateways hold several ticks at once, so they cannot wait until such texts exceed the limits of a sum.
     """
+    if not _can_omit_texts():
+        return delta
     for name in delta.dictionaries.keys() - set(delta.schema.group_columns) if delta.sample.level else ():
         values, known_count = delta.dictionaries[name], len(plan.dictionaries.get(name, ()))
         new_values = values[known_count:]
@@ -89,7 +105,8 @@ def omit_new_texts(delta: Synopsis, plan: Plan) -> Synopsis:
         sets = {each.columns: each for each in delta.stratum_sets}
         if (name,) in sets:
             _, codes, row_counts = count_strata(sets[name,])
-            if 2 * np.count_nonzero(row_counts[codes[0] >= known_count] == 1) > len(new_values):
+            value_count = estimate_value_count(row_counts[codes[0] >= known_count])
+            if value_count * new_values.nbytes > MAX_DICTIONARY_BYTES * len(new_values):
                 columns = delta.sample.columns.keys() - {name}
                 delta = _select_parts(delta, [key for key in sets if name not in key], columns)
     return delta

@@ -11,7 +11,7 @@ from draftmark.catalog.schema import LEARNED_NAME_PREFIX, TableSchema
 from draftmark.catalog.storage_types import StorageType
 from draftmark.model.fitting.bins import MAX_SMALL_DOMAIN
 from draftmark.model.fitting.columns import Dictionary, get_value_type, is_category, read_numbers
-from draftmark.model.fitting.dictionary_limits import MAX_DICTIONARY_BYTES, MAX_MEAN_TEXT_BYTES
+from draftmark.model.fitting.dictionary_limits import MAX_DICTIONARY_BYTES, MAX_MEAN_TEXT_BYTES, estimate_value_count
 from draftmark.model.fitting.settings import FittingSettings
 
 _MAX_TIME_CORRELATION = 0.9
@@ -37,7 +37,7 @@ def choose_roles(
             continue
         if is_category(schema, column):
             dictionary = Dictionary(pa.nulls(1, get_value_type(column)))
-            value_count = _estimate_value_count(np.bincount(dictionary.encode_values(values))[1:])
+            value_count = estimate_value_count(np.bincount(dictionary.encode_values(values))[1:])
             if value_count <= settings.max_binned_value_count:
                 binned.append(name)
             if name in schema.group_columns:
@@ -65,12 +65,6 @@ def choose_roles(
         (*schema.group_columns, *stratified[: settings.max_category_set_count]),
         tuple(omitted),
     )
-
-
-def _estimate_value_count(frequencies: np.ndarray) -> float:
-    """Return the bias-corrected Chao1 estimate of the table's distinct values."""
-    single_count, double_count = np.sum(frequencies == 1), np.sum(frequencies == 2)
-    return float(np.count_nonzero(frequencies) + single_count * (single_count - 1) / (2 * (double_count + 1)))
 
 
 def _follows_time(array: pa.Array, times: pa.Array) -> bool:
