@@ -26,6 +26,9 @@ The independent test of this fix found these.
 | After 20,000 URLs gave way to 30,000 others, 7.5 MB in all, 118 of 120 estimates that read them were refused. | A delta omitted 2 MiB of new values if most had one row, but any large domain looks so in one tick. Its window was fitted again and had the column, so the plan never expired. | The rule above. Such a window also expires the plan. |
 | With one node upgraded, 20,000 new texts stopped all estimates of the table. | A merger of 0.5.0 attached a sample that lacked the column to its strata. | Until `finalize-upgrade`, neither a delta nor a sum on a node omits sampled texts. Gateways still do. |
 
+At 7.6 MB of distinct text a tick, just below the new threshold, the cache reached 460 MB. Still open: a domain of 8 to 32 MiB that arrives without repeats within a tick
+looks distinct, so deltas omit it until the expired plan has served an eighth of the table's rows.
+
 **Cost.** `GROUP BY` of a text with over 524,288 values in the windows of one plan needs a scan, also for a short time range.
 
 **Tests.** The tests of sums, texts and pairs in `tests/model/test_drifting_rows.py`, and `tests/views/test_drifting_tables.py`.

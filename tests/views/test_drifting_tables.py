@@ -221,6 +221,25 @@ def test_plan_expires_if_its_deltas_omit_a_text_that_their_window_lists(tmp_path
     run_scenario(tmp_path, scenario)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expired plan first serves an eighth of the rows")
+def test_delta_keeps_long_texts_that_an_earlier_window_lists(tmp_path, monkeypatch):
+    payloads = DRIFTS["payloads"](None, None, 0)
+    monkeypatch.setitem(DRIFTS, "catalog", lambda *_: payloads)
+    monkeypatch.setattr(dictionary_limits, "_MAX_NEW_TEXT_BYTES", 1_000_000)
+
+    async def scenario(cluster):
+        await (table := DriftingTable(monkeypatch)).create(cluster)
+        await table.wait_for_windows()
+        await table.insert_batch("catalog")
+        await table.wait_for_windows()
+        monkeypatch.setattr(training_policy.TrainingPolicy, "_plan_windows", lambda *_: iter(()))
+        await table.insert_batch("catalog")
+        view = (await cluster.read_manifest()).tables[table.schema.table_id]
+        assert "note" in (await table.decode_files(view))[-1].sample.columns
+
+    run_scenario(tmp_path, scenario)
+
+
 def test_window_that_version_3_has_thinned_is_fitted_again_after_the_upgrade(tmp_path, monkeypatch):
     fit_synopsis, describe_file = reports.fit_synopsis, model_builder._describe_file
 
