@@ -20,6 +20,12 @@
 entries that are dropped below 5%, and its snapshot did not fit. It still counted as a replica with space, so the primary went on writing to a follower
 that was full, until that one took no tick either. `Primary.require_space` now omits a follower that needs a snapshot, for inserts too.
 
+**Regressions**, found by the independent test of this fix, on disks of 500 MiB with 5% to 8% free.
+
+- The reservation counted against every reserve, so it blocked the only entries that release it. A primary never wrote 5 kB of copies. Followers refused theirs, and then every
+  entry, so all tables were partial even after `DROP TABLE`. Now only the admission of rows counts it (`DiskSpace.has_row_space`).
+- It was only in memory, so after a restart an update of unchanged size waited for space. A store now derives it from the unresolved ticks of its checkpoint or snapshot.
+
 **Cost.** Near the reserve, a keyed table refuses rows earlier, by twice the bytes of its unresolved ticks. A node that 0.5.0 has filled to under 1% still
 needs more space before it opens its replicas.
 

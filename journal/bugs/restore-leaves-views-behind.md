@@ -16,4 +16,7 @@ earlier restore. Each view is planned before it is created, and a notice gives t
 **Left.** If the operator drops the unfinished copy first, nothing links the users' grants to the backup any more, and a restore changes no existing user. The manual
 says to drop those users too.
 
-**Test.** The last two tests of `tests/backup/test_sql_views.py`.
+**Regression.** The independent test of this fix got the sum of another column from a view. Its other input was a copy from an older backup, which had since added a column
+of its own, and bindings resolve columns by index. A copy from another backup now counts only if it has each of the binding's names at its index. Otherwise the view is skipped.
+
+**Test.** The last three tests of `tests/backup/test_sql_views.py`.

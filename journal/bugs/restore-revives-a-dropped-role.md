@@ -7,4 +7,7 @@
 **Fix.** Before it writes a role, a restore removes that id from the existing users and roles. It writes roles before users, so a resumed restore ends no membership that it
 has itself restored. Clearing the members in `DROP ROLE` was rejected: that can exceed a transaction, and would miss the ids that 0.5.0 has left.
 
+**Incomplete at first.** The independent test of this fix found that a backup's users have such ids too, and joined the role if the target had it from an older backup. A restored
+user now keeps only the roles that its backup has.
+
 **Tests.** `tests/backup/test_restored_roles.py`.

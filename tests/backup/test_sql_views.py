@@ -105,3 +105,27 @@ def test_restore_of_one_table_has_or_names_each_view_that_joins_it_with_another(
         assert await read_total(run_sql, "with_dropped") == 1000
 
     run_operator(tmp_path, scenario)
+
+
+def test_view_is_skipped_if_an_earlier_copy_has_another_column_at_its_index(tmp_path):
+    async def scenario(operator):
+        run_sql, first_location = operator.run_sql, operator.location
+        await run_sql("CREATE TABLE lanes (code TEXT)")
+        join = "events LEFT JOIN lanes ON lane = code"
+        await run_sql(f"CREATE VIEW earlier AS SELECT count(*) AS n FROM {join}")
+        await operator.write_backup()
+        await run_sql("ALTER TABLE lanes ADD discount BIGINT")
+        await run_sql(f"CREATE VIEW later AS SELECT sum(discount) AS n FROM {join}")
+        operator.location = second_location = BackupLocation.from_text(str(tmp_path / "second"))
+        await operator.write_backup()
+        await run_sql("DROP TABLE lanes CASCADE")
+        await run_sql("DROP TABLE events")
+        operator.location = first_location
+        await operator.restore_backup("lanes")
+        await run_sql("ALTER TABLE lanes ADD salary BIGINT")
+        operator.location = second_location
+        await operator.restore_backup("events")
+        assert [each.split()[1] for each in operator.restorer.notices] == ['"later"']
+        assert await read_total(run_sql, "earlier") == 1000
+
+    run_operator(tmp_path, scenario)

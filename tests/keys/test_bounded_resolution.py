@@ -135,13 +135,13 @@ def test_copies_take_only_the_space_that_their_tick_has_reserved(tmp_path, monke
         await shard.append_rows(np.arange(20_000), 0)
         await shard.close_tick()
         await shard.append_rows(np.arange(20_000), 1)
-        assert shard.store.pending_bytes > shard.store.unflushed_bytes
+        assert shard.store.reserved_bytes > 0
         with monkeypatch.context() as patch:
             patch.setattr(shard, "require_row_space", refuse_rows)
             await shard.close_tick()
-            assert shard.store.pending_bytes == shard.store.unflushed_bytes
+            assert shard.store.reserved_bytes == 0
+            patch.setattr(shard_store, "_COPY_SIZE_RATIO", 0)
             await shard.append_rows(np.arange(20_000), 2)
-            await shard.restart_store()  # Forgets the reservation.
             await shard.apply_commands(CloseTick(30))
             patch.setattr(shard, "require_row_space", lambda _: is_refused.set() or refuse_rows())
             patch.setattr(replacements, "_MIN_RESERVED_BYTES", 0)
@@ -163,15 +163,55 @@ def test_many_copies_leave_space_for_other_tables(tmp_path, monkeypatch):
         await shard.close_tick()
         await shard.append_rows(keys, 1)
         await shard.apply_commands(CloseTick(20))
-        await shard.restart_store()  # Forgets the reservation.
         for spare_bytes, row_count in ((1 << 16, 0), (1 << 24, 20_000)):
             spare = {Reserve.ROWS: spare_bytes, Reserve.NEW_REPLICA: -1}
             monkeypatch.setattr(shard.disk, "measure_spare_bytes", lambda key, spare=spare: spare.get(key, 1 << 30))
             await replacements._Resolution(shard, 0, "t").append_copies()
             assert count_copies(shard) == row_count
 
+    monkeypatch.setattr(shard_store, "_COPY_SIZE_RATIO", 0)
     monkeypatch.setattr(replacements, "_MIN_RESERVED_BYTES", 0)
     asyncio.run(run_history())
+
+
+def test_reservation_survives_a_restart(tmp_path, monkeypatch):
+    async def run_history():
+        shard, keys = Shard(tmp_path, "BIGINT"), np.random.default_rng(0).integers(0, 2**62, 20_000)
+        await shard.append_rows(keys, 0)
+        await shard.close_tick()
+        await shard.restart_store()
+        assert shard.store.reserved_bytes == 0
+        await shard.append_rows(keys, 1)
+        await shard.apply_commands(CloseTick(20))
+        await shard.restart_store()
+        monkeypatch.setattr(shard, "require_row_space", refuse_rows)
+        await replacements._Resolution(shard, 0, "t").append_copies()
+        assert (count_copies(shard), shard.store.reserved_bytes) == (20_000, 0)
+
+    monkeypatch.setattr(replacements, "_MIN_RESERVED_BYTES", 0)
+    asyncio.run(run_history())
+
+
+def test_reservation_refuses_only_new_rows(tmp_path, monkeypatch):
+    """It exceeds every disk, so neither the primary nor a follower could write the copies if it counted for them."""
+
+    async def scenario(feed):
+        await feed.create_table("id", "")
+        await feed.insert_batch(1000, 500)
+        await feed.check_totals()
+        await feed.insert_batch(0, 1000)
+        await feed.check_totals()
+
+    def record_row_space(resolution):
+        has_row_space.append(resolution._host.disk.has_row_space())
+        return append_copies(resolution)
+
+    has_row_space, append_copies = [], replacements._Resolution.append_copies
+    monkeypatch.setattr(replacements._Resolution, "append_copies", record_row_space)
+    monkeypatch.setattr(shard_store, "_COPY_SIZE_RATIO", 1 << 50)
+    monkeypatch.setattr("draftmark.replication.settings.SMALL_PAYLOAD_BYTES", 0)
+    run_feed(tmp_path, scenario, node_count=3)
+    assert has_row_space and not any(has_row_space)
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_ages import get_ingest_tick, group_by_age, subtract_jumps, translate_ingest_tick
 from draftmark.backup.row_loader import RowLoader
 from draftmark.backup.sql_views import (
+    find_matching_copies,
     find_obstacle,
     plan_moved_view,
     rebind_view,
@@ -234,14 +235,15 @@ class BackupRestorer:
 
     async def _restore_views(self, table_ids: Mapping[str, str]) -> None:
         """A view may also read the target's own tables and views, or those that an earlier restore has copied."""
-        tables, relation_ids = self._catalog.tables, dict(table_ids)
+        tables, relation_ids, copies = self._catalog.tables, dict(table_ids), dict[str, TableSchema]()
         for binding in (each for view in self._index.sql_views for each in view.bindings):
             origin = (schema := tables.get(binding.name)) and schema.origin
             if schema and origin and origin.table_id == binding.relation_id:
-                relation_ids.setdefault(binding.relation_id, schema.table_id)
+                copies.setdefault(binding.relation_id, schema)
         selected_ids = select_views(sources := sort_views(self._index.sql_views), table_ids)
         for source in sources:
-            view = translate_view(source, relation_ids, self._catalog.relations)
+            input_ids = find_matching_copies(source, copies, self._tick) | relation_ids
+            view = translate_view(source, input_ids, self._catalog.relations)
             is_selected = source.view_id in selected_ids
             if is_selected:
                 await self._commit_change(partial(_plan_view, view))
@@ -252,13 +254,14 @@ class BackupRestorer:
 
     async def _restore_users(self, table_ids: Mapping[str, str]) -> None:
         """`table_ids` maps the id of each table in the backup to that of its copy."""
-        users = []
+        users, source_role_ids = [], {user.user_id for user in self._index.users if user.is_group}
         for user in self._index.users:
             grants = frozenset((table_ids[key], privilege) for key, privilege in user.grants if key in table_ids)
             user = replace(user, grants=grants)
+            restored = replace(user, role_ids=user.role_ids & source_role_ids)  # The target may have a dropped role.
             if user.name not in self._catalog.users:
-                users.append(user)
-            elif self._catalog.users[user.name] != user:
+                users.append(restored)
+            elif self._catalog.users[user.name] not in (user, restored):
                 self.notices.append(f'user "{user.name}" already exists, and keeps its password, role and grants')
         role_ids = {user.user_id for user in users if user.is_group}
         names = [name for name, user in self._catalog.users.items() if user.role_ids & role_ids]

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from draftmark.catalog.schema import TableSchema
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.sql_views import MAX_VIEW_COUNT, encode_view
 from draftmark.sql.query_log_table import QUERY_LOG_TABLE
@@ -40,6 +41,20 @@ def rebind_view(view: ViewDefinition, relation_ids: Mapping[str, str]) -> ViewDe
         replace(each, relation_id=relation_ids.get(each.relation_id, each.relation_id)) for each in view.bindings
     )
     return replace(view, bindings=tuple(bindings))
+
+
+def find_matching_copies(view: ViewDefinition, copies: Mapping[str, TableSchema], tick: int) -> dict[str, str]:
+    """Map the id of each input of `view`, from the backup of `tick`, to that of its copy, if `view` can read the copy.
+
+    A binding resolves columns by index, and the copy from another backup may have added its own columns since.
+    """
+    table_ids = {}
+    for binding in view.bindings:
+        if (schema := copies.get(binding.relation_id)) and schema.origin:
+            bound_columns = {(index, name) for index, name in enumerate(binding.column_names) if name}
+            if schema.origin.tick == tick or bound_columns.issubset(enumerate(each.name for each in schema.columns)):
+                table_ids[binding.relation_id] = schema.table_id
+    return table_ids
 
 
 def translate_view(view: ViewDefinition, relation_ids: Mapping[str, str], relations: Relations) -> ViewDefinition:

@@ -172,7 +172,7 @@ class HostedReplica:
         return await future
 
     def handle_timer(self) -> None:
-        self.state.has_low_space = not self._node.disk.has_space(Reserve.ROWS)
+        self.state.has_low_space = not self._node.disk.has_row_space()
         self._is_log_full = self._is_log_full and not self._has_log_space()
         self.replica.handle_timer(self._node.is_slow, self._node.cpu_monitor.delay_s)
         node, primary = self._node, self.replica.primary

@@ -35,7 +35,7 @@ from draftmark.replication.state import ReplicaState
 from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import Empty
 from draftmark.storage.data_files import DamagedFileError
-from draftmark.storage.disk_space import DiskSpace, Reserve
+from draftmark.storage.disk_space import DiskSpace
 from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
@@ -81,7 +81,8 @@ class ReplicaHost:
         self._incarnation = secrets.randbits(62)
         self._members = MemberMonitor(node.context, _MEMBER_CHECK_S_PER_NODE)
         self._snapshots = SnapshotServer(self._prepare_snapshot_source)
-        node.disk.count_unflushed_bytes = lambda: sum(store.pending_bytes for store in self.stores.values())
+        node.disk.count_unflushed_bytes = lambda: sum(store.unflushed_bytes for store in self.stores.values())
+        node.disk.count_reserved_bytes = lambda: sum(store.reserved_bytes for store in self.stores.values())
 
     @property
     def is_slow(self) -> bool:
@@ -115,7 +116,7 @@ class ReplicaHost:
     def require_row_space(self, shard_id: int) -> None:
         hosted = self._get_replica(shard_id)
         if (primary := hosted.replica.primary) is not None:
-            hosted.state.has_low_space = not self._node.disk.has_space(Reserve.ROWS)
+            hosted.state.has_low_space = not self._node.disk.has_row_space()
             primary.require_space()
 
     async def wait_for_failure(self) -> None:
@@ -256,7 +257,7 @@ class ReplicaHost:
         ]
         causes += [("disk_almost_full", key, cause) for (key, _), cause in self.space_waits.items()]
         problems = [(kind, f"shard-{shard_id} on {self._node_id}: {cause}") for kind, shard_id, cause in causes]
-        if not self._node.disk.has_space(Reserve.ROWS):
+        if not self._node.disk.has_row_space():
             message = f"the disk of {self._node_id} is almost full; a shard with two such replicas refuses rows"
             problems.append(("disk_almost_full", message))
         return problems

@@ -48,6 +48,7 @@ class DiskSpace:
 
     def __init__(self, directory: Path) -> None:
         self.count_unflushed_bytes: Callable[[], int] = int  # Accepted, and yet to be written.
+        self.count_reserved_bytes: Callable[[], int] = int  # For the copies of the rows that unresolved ticks replace.
         self._directory = directory
         self._claimed_bytes: dict[object, int] = {}
         self._lock = threading.Lock()
@@ -66,6 +67,10 @@ class DiskSpace:
 
     def has_space(self, reserve: Reserve) -> bool:
         return self.measure_spare_bytes(reserve) >= 0
+
+    def has_row_space(self) -> bool:
+        """Only new rows yield to the reserved bytes. Any other write may be needed to release them."""
+        return self.measure_spare_bytes(Reserve.ROWS) >= self.count_reserved_bytes()
 
     def require_space(self, size_bytes: int, reserve: Reserve) -> None:
         """Raise ENOSPC unless `size_bytes` fit above `reserve`, beside the copies in progress."""

@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain
+from itertools import chain, product
 from pathlib import Path
 from types import MappingProxyType
 
@@ -126,9 +126,19 @@ class ShardStore:
         self._buffers: dict[str, _TableBuffer] = {}
         self._key_indexes: dict[str, TableKeyIndex] = {}
         self._copy_reservations: dict[tuple[str, int], int] = {}  # Bytes, by table id and unresolved tick.
+        self.reserved_bytes = 0  # Their sum.
         self._prepared_entry: tuple[memoryview, list[Command]] | None = None
-        self._reserved_bytes = 0  # Their sum, which other threads read.
         self._scrubber = Scrubber(checkpoint.state.age_us)
+        for table_id, table in self.keyed_tables.items():
+            for tick, segment in product(table.unresolved_ticks, checkpoint.segments.get(table_id, ())):
+                if not segment.has_unlisted_bound((tick - 1, tick)):  # Opening a store reads no segment.
+                    size_bytes = segment.info.decoded_bytes * segment.count_rows(tick - 1, tick) // segment.row_count
+                    self._reserve_copies(table_id, tick, size_bytes)
+
+    def _reserve_copies(self, table_id: str, tick: int, row_bytes: int) -> None:
+        size_bytes = _COPY_SIZE_RATIO * row_bytes
+        self._copy_reservations[table_id, tick] = self.get_copy_reservation(table_id, tick) + size_bytes
+        self.reserved_bytes += size_bytes
 
     @property
     def durable_index(self) -> int:
@@ -149,11 +159,6 @@ class ShardStore:
     @property
     def stored_bytes(self) -> int:
         return self._checkpoint.size_bytes + self.unflushed_bytes
-
-    @property
-    def pending_bytes(self) -> int:
-        """The disk space that the applied entries have yet to take."""
-        return self.unflushed_bytes + self._reserved_bytes
 
     @property
     def is_purging(self) -> bool:
@@ -181,7 +186,7 @@ class ShardStore:
         return self._state.dropped_ticks.get(table_id, 0)
 
     def get_copy_reservation(self, table_id: str, tick: int) -> int:
-        """Return the part of `pending_bytes` that is for the copies of the rows which `tick` replaces."""
+        """Return the part of `reserved_bytes` that is for the copies of the rows which `tick` replaces."""
         return self._copy_reservations.get((table_id, tick), 0)
 
     def find_purged_tick(self, command: PurgeRows) -> int:
@@ -247,15 +252,13 @@ class ShardStore:
                 self._buffer_block(command.schema, block := self._number_rows(command.schema, block))
                 block_bytes += block.size_bytes
                 if command.schema.primary_key:
-                    key, size_bytes = (command.schema.table_id, block.tick), _COPY_SIZE_RATIO * block.size_bytes
-                    self._copy_reservations[key] = self.get_copy_reservation(*key) + size_bytes
-                    self._reserved_bytes += size_bytes
+                    self._reserve_copies(command.schema.table_id, block.tick, block.size_bytes)
             elif isinstance(command, AppendReplacedRows):
                 if block is not None:
                     self._buffer_block(command.schema, block)
                 table_id = get_keyed_table_id(command.schema.table_id)
                 if command.tick not in self.keyed_tables.get(table_id, KeyedTable()).unresolved_ticks:
-                    self._reserved_bytes -= self._copy_reservations.pop((table_id, command.tick), 0)
+                    self.reserved_bytes -= self._copy_reservations.pop((table_id, command.tick), 0)
                 self._notify_tick_waiters()
             elif isinstance(command, CloseTick):
                 for buffer in self._buffers.values():
@@ -265,7 +268,7 @@ class ShardStore:
                 self._buffers.pop(command.table_id, None)
                 self._key_indexes.pop(command.table_id, None)
                 for key in [each for each in self._copy_reservations if each[0] == command.table_id]:
-                    self._reserved_bytes -= self._copy_reservations.pop(key)
+                    self.reserved_bytes -= self._copy_reservations.pop(key)
                 self._buffers.pop(get_replaced_table_id(command.table_id), None)
         self.applied_index = index
         self.unflushed_bytes += max(len(payload), block_bytes)
