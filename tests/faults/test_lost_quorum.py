@@ -47,6 +47,8 @@ def test_estimates_continue_while_writes_are_refused(cluster):
     database_url = sqlalchemy.make_url(gateways[1]["postgres_url"]).set(drivername="postgresql+psycopg")
     with admin, readers[0], readers[1], ThreadPoolExecutor() as executor:
         table, empty_table = admin.create_table("k BIGINT"), admin.create_table("k BIGINT")
+        idle_table = admin.create_table("k BIGINT")
+        admin.run_query("SELECT 1", min_watermark=admin.insert_columns(idle_table, k=range(300)))
         admin.run_query("CREATE USER ann PASSWORD 'correct horse'")
         sql = f"SELECT COUNT(*) FROM {table}"
         writers = [
@@ -65,14 +67,18 @@ def test_estimates_continue_while_writes_are_refused(cluster):
                     answers += [reader.run_query(sql, mode="model", timeout_ms=10_000) for reader in readers * 5]
                     assert_error(admin.post_query(sql, mode="exact", timeout_ms=100), 503, "unavailable")
                     for reader in readers:
-                        answer = reader.run_query(f"SELECT COUNT(*) FROM {empty_table}", timeout_ms=10_000)
-                        assert answer["rows"][0][0] == 0
+                        for name, row_count in ((empty_table, 0), (idle_table, 300)):
+                            answer = reader.run_query(f"SELECT COUNT(*) FROM {name}", timeout_ms=10_000)
+                            assert answer["rows"][0][0] == row_count
                         assert reader.get("/ready").status_code == 200
                     engine = sqlalchemy.create_engine(database_url, poolclass=sqlalchemy.NullPool)
                     with engine.connect() as connection:
+                        connection.exec_driver_sql("SET draftmark.timeout_ms = 10000")
                         assert connection.exec_driver_sql(sql).scalar() == answers[-1]["rows"][0][0]
                     if outage_index == 0:
                         assert_error(admin.post_rows(table, "k\n1\n"), 503, "unavailable", "coordinator")
+                        response = readers[0].post_query(sql, mode="exact", timeout_ms=100)
+                        assert_error(response, 503, "unavailable", "coordinator")
                 finally:
                     cluster.send_signal(members, signal.SIGCONT)
                 answers += [reader.run_query(sql, mode="model", timeout_ms=10_000) for reader in readers]

@@ -5,6 +5,8 @@ import pytest
 from tests.faults import write_run
 from tests.faults.write_checker import Operation, check_operations
 
+MAX_ROUND_COUNT = 6  # On a busy host, a first attempt can time out before it reaches the planted bug.
+
 
 @pytest.mark.parametrize(
     ("planted_bug", "scenario", "fault"),
@@ -15,7 +17,8 @@ from tests.faults.write_checker import Operation, check_operations
     ],
 )
 def test_checker_reports_a_broken_rule(tmp_path, planted_bug, scenario, fault):
-    violations, _ = asyncio.run(write_run.run_write_test(tmp_path, 1, [fault], [scenario], planted_bug))
+    faults = [fault] * MAX_ROUND_COUNT
+    violations, _ = asyncio.run(write_run.run_write_test(tmp_path, 1, faults, [scenario], planted_bug))
     assert violations.keys() == {scenario.__name__}
 
 

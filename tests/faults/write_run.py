@@ -213,7 +213,10 @@ async def run_write_test(
     scenarios: Sequence[Scenario] = tuple(SCENARIOS),
     planted_bug: str | None = None,
 ) -> tuple[dict[str, list[str]], Counter[str]]:
-    """Return the violations by scenario, and the number of attempts with each outcome."""
+    """Return the violations by scenario, and the number of attempts with each outcome.
+
+    With `planted_bug`, the run ends after the first round that has a violation.
+    """
     operations: list[Operation] = []
     outcome_counts: Counter[str] = Counter()
     async with open_local_cluster(output_directory, 3, 2, "embedded", planted_bug, has_conditions=True) as cluster:
@@ -221,4 +224,6 @@ async def run_write_test(
             for client in await _run_round(cluster, round_index, fault, scenarios, seed):
                 operations += client.operations
                 outcome_counts.update(client.outcomes)
+            if planted_bug and check_operations(operations):
+                break
     return check_operations(operations), outcome_counts

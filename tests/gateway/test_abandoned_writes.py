@@ -1,8 +1,10 @@
 """A write that its client has abandoned is not stored after a later one, and an outdated catalog loses no row."""
 
 import asyncio
+import itertools
 import socket
 import time
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -10,6 +12,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import CapacityLimit
 from draftmark.gateway.api import QueryRequest
+from draftmark.ingest import write_order
 from draftmark.ingest.messages import WRITE, PrimaryTime, WriteOrder
 from draftmark.ingest.write_order import PrimaryClock, WriteFence
 from draftmark.protocols.postgres.connection import ClientReader, PostgresConnection
@@ -71,14 +74,15 @@ def test_delayed_batch_is_stored_after_a_later_write_only_if_its_client_waits(
     assert read_rows(session, table) == expected_rows
 
 
-def test_fence_holds_later_writes_for_an_entry_that_was_refused_twice():
+def test_fence_holds_later_writes_for_an_entry_that_was_refused_twice(monkeypatch):
+    monkeypatch.setattr(write_order, "time", SimpleNamespace(monotonic=itertools.count(step=0.1).__next__))
+
     async def admit_entries():
         fence = WriteFence()
-        assert not await fence.admit_entry(WriteOrder(PrimaryTime(0, time.monotonic())))
+        assert not await fence.admit_entry(WriteOrder(PrimaryTime(0, fence.read_time().time_s)))
         old_time = fence.read_time()
         assert await fence.admit_entry(WriteOrder(fence.read_time(), 0.0))
         assert await fence.admit_entry(WriteOrder(old_time))
-        await asyncio.sleep(0.4)  # The duration of the hold grows with the delay of the entry.
         assert not await fence.admit_entry(WriteOrder(old_time, 5.0, is_resent=True))
         resend_time = fence.read_time()
         orders = WriteOrder(fence.read_time(), 0.0), WriteOrder(resend_time, 5.0, is_resent=True)

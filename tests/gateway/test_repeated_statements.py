@@ -4,6 +4,8 @@ import asyncio
 import dataclasses
 import socket
 import struct
+import time
+from contextlib import closing
 from unittest.mock import AsyncMock, Mock
 
 import psycopg
@@ -15,7 +17,7 @@ from draftmark.coordinator.copies import UncopiedChangeError
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.insert_attempts import InsertAttempt
-from draftmark.gateway.insertion import _combine_digests
+from draftmark.gateway.insertion import TableWriter, _combine_digests
 from draftmark.gateway.served_view import ServedView
 from draftmark.ingest.writer import BatchWriter
 from draftmark.protocols.postgres.server import start_postgres_server
@@ -177,12 +179,30 @@ def exchange_messages(connection, data):
         return message_types, received
 
 
-def test_success_is_sent_before_the_next_statement_of_a_pipeline_runs(session, connection):
+def test_success_is_sent_before_the_next_statement_of_a_pipeline_runs(cluster, session, run_in_gateway):
     table = session.create_table("n BIGINT")
-    statements = [f"INSERT INTO {table} VALUES (1)", f"TRUNCATE {table}"]  # The second takes over a second.
+    statements = [f"INSERT INTO {table} VALUES (1)", f"TRUNCATE {table}"]
     messages = b"".join(encode_message(b"Q", sql.encode() + b"\0") for sql in statements)
-    assert exchange_messages(connection, messages) == (b"CZ", b"")
-    connection.close()
+
+    def send_pipeline(port):
+        url = cluster.gateways[0].postgres_url
+        with closing(psycopg.connect(url, port=port, sslmode="disable")) as connection:
+            return exchange_messages(connection, messages)
+
+    async def block_truncation(gateway, user):
+        async def execute_or_block(request, *arguments, **options):
+            if request.sql.startswith("TRUNCATE"):
+                await asyncio.Future()
+            return await execute_statement(request, *arguments, **options)
+
+        execute_statement, gateway.execute_statement = gateway.execute_statement, execute_or_block
+        server = await start_postgres_server(gateway, "127.0.0.1", 0, None)
+        try:
+            return await asyncio.to_thread(send_pipeline, server.port)
+        finally:
+            await server.close()
+
+    assert run_in_gateway(block_truncation) == (b"CZ", b"")
 
 
 def test_insert_that_fails_while_it_is_stored_has_no_command_tag(session, connection):
@@ -211,18 +231,31 @@ def test_creation_that_is_canceled_while_it_waits_for_its_rows_can_be_repeated(s
     assert session.run_query(sql)["command"] == "SELECT 3"
 
 
+@pytest.fixture
+def shorten_retries(monkeypatch):
+    """End the retries of an INSERT after 1 s. A short timeout_ms could instead end it before the planted failure."""
+    store_inserts = TableWriter.store_inserts
+
+    async def store_with_short_deadline(writer, inserts, request, user, deadline, *arguments):
+        await store_inserts(writer, inserts, request, user, time.monotonic() + 1, *arguments)
+
+    monkeypatch.setattr(TableWriter, "store_inserts", store_with_short_deadline)
+
+
 def run_failing_insert(session, run_in_gateway):
-    request = QueryRequest(f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)", timeout_ms=1000)
+    request = QueryRequest(f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)")
     with pytest.raises(DraftmarkError) as raised:
         run_in_gateway(lambda gateway, user: gateway.execute_statement(request, user))
     return raised.value
 
 
+@pytest.mark.usefixtures("shorten_retries")
 def test_uncopied_record_of_an_attempt_is_not_reported_as_its_effect(session, run_in_gateway, monkeypatch):
     monkeypatch.setattr(InsertAttempt, "_write_record", AsyncMock(side_effect=UncopiedChangeError(OUTAGE)))
     assert run_failing_insert(session, run_in_gateway).message.startswith("no answer; this attempt stored no row")
 
 
+@pytest.mark.usefixtures("shorten_retries")
 def test_overload_after_an_interrupted_batch_does_not_claim_that_nothing_is_stored(
     session, run_in_gateway, monkeypatch
 ):
@@ -232,6 +265,7 @@ def test_overload_after_an_interrupted_batch_does_not_claim_that_nothing_is_stor
     assert error.code is ErrorCode.UNAVAILABLE and "may be stored" in error.message
 
 
+@pytest.mark.usefixtures("shorten_retries")
 def test_outage_of_the_coordinator_after_the_rows_are_stored_is_retryable(session, run_in_gateway, monkeypatch):
     sql = f"INSERT INTO {(table := session.create_table('n BIGINT'))} VALUES (1)"
 
@@ -241,7 +275,7 @@ def test_outage_of_the_coordinator_after_the_rows_are_stored_is_retryable(sessio
             side_effect=lambda tick: coordinator.read_entry.configure_mock(side_effect=OUTAGE)
         )
         with pytest.raises(DraftmarkError, match="send the same INSERT again") as raised:
-            await gateway.execute_statement(QueryRequest(sql, timeout_ms=5000), user)
+            await gateway.execute_statement(QueryRequest(sql), user)
         assert raised.value.retryable
 
     run_in_gateway(run_insert)
@@ -250,8 +284,9 @@ def test_outage_of_the_coordinator_after_the_rows_are_stored_is_retryable(sessio
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="whether the attempt's record is deleted is unknown")
+@pytest.mark.usefixtures("shorten_retries")
 def test_outage_of_the_coordinator_during_the_last_step_is_retryable(session, run_in_gateway):
-    request = QueryRequest(f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)", timeout_ms=2000)
+    request = QueryRequest(f"INSERT INTO {session.create_table('n BIGINT')} VALUES (1)")
 
     async def run_insert(gateway, user):
         coordinator = gateway._table_writer._coordinator = Mock(wraps=gateway._table_writer._coordinator)

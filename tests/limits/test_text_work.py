@@ -26,8 +26,10 @@ def test_pattern_matching_stops_once_the_query_is_cancelled(monkeypatch):
 
 
 @pytest.mark.parametrize("is_encoded", [False, True])
-@pytest.mark.parametrize(("length", "repetition_count", "max_chunk_count"), [(2, 1, 3), (1024, 1, 16), (2, 1000, 32)])
-def test_chunks_follow_the_length_of_the_texts(monkeypatch, is_encoded, length, repetition_count, max_chunk_count):
+@pytest.mark.parametrize(
+    ("length", "repetition_count", "chunk_counts"), [(2, 1, (3, 2)), (1024, 1, (13, 12)), (2, 1000, (32, 32))]
+)
+def test_chunks_follow_the_length_of_the_texts(monkeypatch, is_encoded, length, repetition_count, chunk_counts):
     texts, slot = pa.array(["a" * length, None] * 4096), Slot(0, SqlType.TEXT)
     frame = Frame([build_exact_interval(texts.dictionary_encode() if is_encoded else texts)], len(texts))
     expression = create_call("||", (slot, slot), SqlType.TEXT)
@@ -38,4 +40,4 @@ def test_chunks_follow_the_length_of_the_texts(monkeypatch, is_encoded, length, 
     monkeypatch.setattr(evaluator, "store_chunk", lambda *each: chunks.append(store_chunk(*each)) or chunks[-1])
     result = evaluator.evaluate_expression(expression, frame).estimate
     assert result.to_pylist() == ["a" * 2 * length * repetition_count, None] * 4096
-    assert 2 <= len(chunks) <= max_chunk_count and max(each.estimate.nbytes for each in chunks) <= 1 << 20
+    assert len(chunks) == chunk_counts[is_encoded] and max(each.estimate.nbytes for each in chunks) <= 1 << 20

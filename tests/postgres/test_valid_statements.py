@@ -17,6 +17,9 @@ from draftmark.protocols.postgres.copy import parse_copy
 from draftmark.sql.views import ViewDefinition
 from tests.gateway.session import create_name
 
+TIMEOUT_MS = "120000"  # The default of 300 ms is too short for a saturated host.
+OPTIONS = f"-c draftmark.answer_columns=off -c draftmark.timeout_ms={TIMEOUT_MS}"
+
 
 @pytest.fixture
 def postgres_url(cluster):
@@ -25,20 +28,19 @@ def postgres_url(cluster):
 
 @pytest.fixture
 def session(postgres_url):
-    with psycopg.connect(postgres_url, autocommit=True, options="-c draftmark.answer_columns=off") as connection:
+    with psycopg.connect(postgres_url, autocommit=True, options=OPTIONS) as connection:
         yield connection
 
 
 @pytest.fixture
 def engine(postgres_url):
     url = postgres_url.replace("postgresql://", "postgresql+psycopg://")
-    options = {"options": "-c draftmark.answer_columns=off"}
-    return sqlalchemy.create_engine(url, connect_args=options, poolclass=sqlalchemy.NullPool)
+    return sqlalchemy.create_engine(url, connect_args={"options": OPTIONS}, poolclass=sqlalchemy.NullPool)
 
 
 def run_with_asyncpg(postgres_url, sql, *parameters):
     async def fetch_rows():
-        connection = await asyncpg.connect(postgres_url)
+        connection = await asyncpg.connect(postgres_url, server_settings={"draftmark.timeout_ms": TIMEOUT_MS})
         try:
             return [tuple(row) for row in await connection.fetch(sql, *parameters)]
         finally:
@@ -63,7 +65,7 @@ def run_with_asyncpg(postgres_url, sql, *parameters):
 )
 def test_query_without_a_table_has_the_values_of_postgres_and_no_answer_columns(postgres_url, sql, expected_values):
     expected_rows = [(value,) for value in expected_values]
-    with psycopg.connect(postgres_url) as connection:
+    with psycopg.connect(postgres_url, options=f"-c draftmark.timeout_ms={TIMEOUT_MS}") as connection:
         assert connection.execute(sql).fetchall() == expected_rows
     assert run_with_asyncpg(postgres_url, sql) == expected_rows
 

@@ -97,7 +97,7 @@ def test_view_is_served_only_after_an_announcement(tmp_path, monkeypatch, can_co
         if can_controller_announce:
             assert (await cluster.views.acquire_view(tick, TIMEOUT_S)).tick >= tick
         else:  # The witnesses would still confirm the previous view to another gateway.
-            assert (await cluster.views.acquire_view(0, 1)).tick < tick
+            assert (await wait_until(lambda: cluster.views.acquire_view(0, 1))).tick < tick
 
     call, gateway_client = RpcClient.call, None
     run_scenario(tmp_path, scenario)

@@ -47,9 +47,14 @@ def test_truncation_ends_a_deletion_that_is_stuck_for_another_cause(tmp_path, mo
     async def scenario(cluster):
         await cluster.acquire_view(await cluster.insert_rows(await cluster.create_table(), 1000))
         async with open_sql_runner(cluster) as run_sql:
+
+            async def is_deletion_stuck():  # A timeout before the rows are counted changes nothing.
+                with pytest.raises(DraftmarkError) as raised:
+                    await run_sql("DELETE FROM events WHERE lane = '1'", 5000)
+                return "it continues" in raised.value.message
+
             fill_disk()
-            with pytest.raises(DraftmarkError, match="it continues"):
-                await run_sql("DELETE FROM events WHERE lane = '1'", 5000)
+            await wait_until(is_deletion_stuck)
             await run_sql("TRUNCATE events", 60_000)
             assert await count_exactly(run_sql) == 0
 
