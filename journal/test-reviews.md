@@ -190,3 +190,39 @@ so both conditions could be deleted unnoticed. Each now has a case on either sid
 | Replaced witnesses, late key lookups, the wait for gateways | No clock decides an answer: they compare revisions and ticks, and a timeout leads to a refusal or a later load. |
 
 `vulture` found no unused function. Of 17 repeated passages, three were logic, and are merged; the others are imports, options and assignments of fields.
+
+## The bug round after 0.5.0
+
+Every change to an existing test between d04d47b9 and f42209dd, checked by someone who wrote none. Two replacements were weaker, and are strict again.
+No restored assertion found a bug, and no seed changed. Added tests and cases, and changes that only follow a rename or a signature, are omitted.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `faults/test_lost_quorum` | Three outages under ingest and DDL, on two gateways, without polling | **No.** It lost the exact count of a filled table, and the cause in the refusal of `exact`. Both are restored, and the rest is stricter. |
+| `limits/test_text_work` | Exact chunk counts became upper bounds | **No.** They are exact again, with the new evaluator's values. The limit on a chunk's bytes is new. |
+| `gateway/test_sql_views` | `CASCADE` drops another user's view | The refusal was the [bug](bugs/cascade-spares-foreign-views.md). It still requires the table's owner, and `CASCADE`. |
+| `gateway/test_sign_in` | The gateway has `--group-role` options | Roles by name were the [bug](bugs/groups-join-roles-by-name.md). A new test requires the refusal without them. |
+| `keys/test_storage` | Lost copies are found again, instead of refusing reads | Yes: exact rows at every tick, and the same refusal after a purge. |
+| `views/test_witnesses` | A read must fail to confirm, instead of a lease ending; announced views are blocked too; a cut catalog loses a dropped user | Yes: the same refusals, and a dropped user is never listed under a lease. `test_announcements` covers the announced views. |
+| `views/test_full_disks` | An `xfail` became `test_removal_on_full_disks` | Yes: no file counts as small, and counts are exact. The `DELETE` has 60 s instead of the 5 s that ended the expected failure. |
+| `views/test_late_deltas`, `replication/test_replica_host` | Two `xfail` marks removed | Yes: the same assertions, and a restart. |
+| `upgrade/test_upgrade` | A writer cannot alter a table of the 0.5.0 archive | Yes: that release records owners. Older archives still require success. |
+| `model/test_fitting`, `client/test_consume`, `gateway/test_console` | The level must be 24; seconds read as milliseconds are bad; the console itself clears a password | Stricter |
+| `gateway/test_run_store` | A damaged file has a future time; small dictionaries are shared | Yes: no assertion changed. |
+| `gateway/test_insert_attempts` | The first `POST` loses its response | Yes: the client now sends a `GET` before it. |
+| `model/test_interrupted_passes` | Clears Python's type cache before it measures | Yes: the same limit, and that cache is bounded. |
+| `postgres/fake_gateway` | Refuses to plan a query without a table | Yes: its tests still reach the catalog engine. `test_valid_statements` covers the new route. |
+| `conftest`, `coordinator/test_format_upgrade` | Tests use cluster version 4 | Yes, but only the upgrade tests and those that select version 3 now write it. |
+
+New tests that could fail on a busy host were changed:
+
+| Test | Dependence on timing | Now |
+|---|---|---|
+| `gateway/test_repeated_statements` | A `timeout_ms` of 1 to 5 s could end an `INSERT` before its planted failure, and make a strict `xfail` pass. A response had to be read before a `TRUNCATE` ended. | Only the retries have a short deadline. The `TRUNCATE` is blocked. |
+| `gateway/test_abandoned_writes` | A sleep set the length of the fence's hold. | A simulated clock. It fails without the hold. |
+| `faults/test_planted_write_bugs` | One attempt had 2 s to reach the planted bug. | Up to six rounds, until the first violation. |
+| `views/test_announcements`, `views/test_removal_on_full_disks` | A read had 1 s, and the count of a `DELETE` 5 s. | Both are retried. |
+| `faults/test_lost_quorum`, `postgres/test_valid_statements` | PostgreSQL queries had the default 300 ms. | They set `timeout_ms`. |
+
+`views/test_drifting_tables` draws unseeded samples. In three runs, at most 0.3% of cells missed (the limit is 5%), and widths grew by at most 1.15 times (1.5).
+The longest step in `limits/test_expression_limits` took 0.19 s of CPU (2 s).
