@@ -29,6 +29,10 @@ within 15 s of `finalize-upgrade`; only the window of 200,000 rows was fitted ag
 **Cost.** Up to two more runs, about 1 ms a query each, and only for a table with such a window. In simulated streams of 2M rows without drift, no window of `freight`, `payments`, `wide`,
 `ad_bids` or `cdn_requests` was labelled. With many separate episodes, the smallest neighboring families are added, and share their widths until `OPTIMIZE TABLE`.
 
+**Open.** A burst like those in its plan's pilot is typical. The independent test sent three bursts of 20,000 costs that were 1,000 times larger to a table of 4M rows. The second
+renewed the plan, so the third was added to its neighbors, whose sums went from ±10% to ±45% (0.5.0: ±48%). Allowing more families did not help. The label would have to compare a window's
+limits with its neighbors', which the view does not record.
+
 ## A drifting feed
 
 Three nodes with 12M rows got 40,000 rows/s for six minutes, with default settings but no learning. Every 36 s, the drift changed: surcharges, a unit 1,000 times smaller, late rows,

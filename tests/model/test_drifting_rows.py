@@ -230,6 +230,19 @@ def test_deltas_and_their_sum_keep_sampled_texts_until_the_upgrade_is_finalized(
     assert "status" in total.sample.columns and ("status",) not in list_set_columns(total)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst like those in the pilot counts as typical")
+def test_repeated_burst_is_atypical_or_leaves_the_limits_of_ordinary_rows():
+    delays = np.random.default_rng(12).uniform(1, 2, ROW_COUNT)
+    schema, pilot = create_rows(12, delay=np.where(np.arange(ROW_COUNT) % 100, delays, 1000 * delays))
+    plan = build_plan(schema, [pilot]).plan
+    ordinary = fit_synopsis(schema, plan, [create_rows(13, delay=delays)[1]], LEVEL, 1)
+    burst = fit_synopsis(schema, plan, [create_rows(14, 2000, delay=1000 * delays[:2000])[1]], LEVEL, 2)
+    own_limit, total_limit = (
+        each.summaries["delay"].max_scaled_positive for each in (ordinary, merge_synopses([ordinary, burst]))
+    )
+    assert drift.has_divided_sizes(burst, plan) or total_limit < 4 * own_limit
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="times outside a plan's ranges share one bucket")
 def test_stray_future_times_leave_the_buckets_of_a_later_plan(shared):
     times = draw_columns(np.random.default_rng(11), ROW_COUNT)["ts"].cast(pa.int64()).to_numpy()
