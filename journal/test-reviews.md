@@ -193,7 +193,7 @@ so both conditions could be deleted unnoticed. Each now has a case on either sid
 
 ## The bug round after 0.5.0
 
-Every change to an existing test between d04d47b9 and f42209dd, checked by someone who wrote none. Two replacements were weaker, and are strict again.
+Every change to an existing test between d04d47b9 and 6f36c05e, checked by someone who wrote none. Two replacements were weaker, and are strict again.
 No restored assertion found a bug, and no seed changed. Added tests and cases, and changes that only follow a rename or a signature, are omitted.
 
 | Test | Change | As strict? |
