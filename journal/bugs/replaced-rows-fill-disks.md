@@ -26,6 +26,8 @@ that was full, until that one took no tick either. `Primary.require_space` now o
   entry, so all tables were partial even after `DROP TABLE`. Now only the admission of rows counts it (`DiskSpace.has_row_space`).
 - It was only in memory, so after a restart an update of unchanged size waited for space. A store now derives it from the unresolved ticks of its checkpoint or snapshot.
 
+**Open.** While copies wait for space, a `DELETE` on their table times out, because it counts its rows with a scan that needs them. An expected failure shows it.
+
 **Cost.** Near the reserve, a keyed table refuses rows earlier, by twice the bytes of its unresolved ticks. A node that 0.5.0 has filled to under 1% still
 needs more space before it opens its replicas.
 

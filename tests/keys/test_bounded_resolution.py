@@ -255,6 +255,29 @@ def test_statement_ends_the_wait_for_disk_space(tmp_path, monkeypatch, statement
     run_feed(tmp_path, scenario, node_count=3)
 
 
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="DELETE counts its rows with a scan that needs copies")
+def test_delete_succeeds_during_the_wait_for_disk_space(tmp_path, monkeypatch):
+    async def scenario(feed):
+        await feed.create_table("id", "")
+        await feed.run_sql("CREATE TABLE other AS SELECT 1 AS n")
+        await feed.insert_batch(1000, 500)
+        await feed.check_totals()
+        monkeypatch.setattr(replacements, "_MIN_RESERVED_BYTES", -(1 << 30))
+        monkeypatch.setattr(replacements._Resolution, "_has_space", lambda _: False)
+        await feed.insert_batch(0, 1000)
+        await feed.run_sql("SELECT COUNT(*) FROM other", min_watermark=feed.watermark)
+        request = QueryRequest("DELETE FROM events WHERE id < 100", timeout_ms=5000)
+        try:
+            await feed.gateway.execute_statement(request, feed.user)
+        except DraftmarkError as error:
+            errors.append(error)
+
+    errors = []
+    run_feed(tmp_path, scenario, node_count=1)
+    if errors:
+        raise errors[0]
+
+
 def test_deferred_drop_hides_no_copy(tmp_path):
     async def run_history():
         shard = Shard(tmp_path, "BIGINT")
