@@ -19,6 +19,7 @@ from tests.sql.harness import run_query
 SCHEMA = parse_statement("CREATE TABLE t (lane BIGINT, carrier BIGINT, x BIGINT, y FLOAT8)").schema
 LANE_COUNT, WORLD_COUNT, TRIAL_COUNT = 5, 5, 60
 AGGREGATES = ["count(*)", "count(*)", "count(y)", "sum(x)", "sum(y)", "avg(y)", "min(y)", "max(x)", "count(DISTINCT x)"]
+TOP_PAIR = "SELECT lane AS k, carrier AS c FROM t WHERE lane = 0 GROUP BY 1, 2 ORDER BY {}{}, 2 LIMIT 1"
 TEMPLATES = [
     "SELECT lane AS k, {a} AS v FROM t GROUP BY 1 {selection}",
     "SELECT lane AS k FROM t GROUP BY 1 HAVING bool_or(x = 2) OR bool_and(y > 0)",
@@ -43,6 +44,12 @@ TEMPLATES = [
     "SELECT lane AS k FROM t GROUP BY 1 HAVING {a} >= (SELECT {b} FROM t WHERE lane = 0)",
     "SELECT sum(i) AS v FROM (SELECT i FROM generate_series(0, 4) s(i) WHERE i < (SELECT {b} FROM t WHERE lane = 0)) h",
     "SELECT k, n AS v FROM (({groups}) UNION ALL SELECT 9, 2, 2) g ORDER BY {order}, k {limit}",
+    "SELECT lane AS k, {a} AS v FROM t JOIN ({top_pair}) g ON k = lane WHERE carrier = c GROUP BY 1",
+    "SELECT lane AS k, count(*) FILTER (WHERE carrier = c) AS v FROM t JOIN ({top_pair}) g ON k = lane GROUP BY 1",
+    "SELECT lane AS k, count(*) + c AS v FROM t JOIN ({top_pair}) g ON k = lane GROUP BY 1, c",
+    "SELECT lane AS k, {a} AS v FROM t JOIN (SELECT * FROM ({top_pair}) h LIMIT 9) g ON k = lane AND x > c GROUP BY 1",
+    "SELECT * FROM (SELECT CASE WHEN lane {membership} THEN lane ELSE -1 END AS k, {a} AS v FROM t GROUP BY 1) g",
+    "SELECT lane AS k, count(*) + (SELECT {b} FROM t) AS v FROM t WHERE lane {membership} OR x = 1 GROUP BY 1",
 ]
 
 
@@ -68,6 +75,7 @@ def generate_query(random, template):
     groups = f"SELECT lane AS k, {choose(*AGGREGATES)} AS n, {choose(*AGGREGATES)} AS m FROM t GROUP BY 1 "
     groups += choose("", draw_selection())
     order = choose("n", "m", "n + m") + draw_direction()
+    top_pair = TOP_PAIR if "{top_pair}" in template else ""
     return template.format(
         a=choose(*AGGREGATES),
         b=choose(*AGGREGATES),
@@ -80,6 +88,7 @@ def generate_query(random, template):
         window=choose("rank()", "dense_rank()", "sum(n)", "count(*)") + f" OVER (ORDER BY {order}{choose('', ', k')})",
         membership=f"{choose('IN', 'IN', 'NOT IN')} (SELECT lane FROM t GROUP BY 1 {draw_selection()})",
         series=f"generate_series(0, {LANE_COUNT}) s(i) LEFT JOIN ({groups}) g ON k = i",
+        top_pair=top_pair and top_pair.format(choose(*AGGREGATES), draw_direction()),
         gap=choose(f"n {draw_test()}", f"coalesce(n, 0) {draw_test()}"),
     )
 

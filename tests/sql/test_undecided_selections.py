@@ -71,9 +71,31 @@ def test_series_limit_selects_close_groups_as_limit_does(source):
     assert result.table.num_rows and 0 < result.max_relative_error < 0.02
 
 
-def test_series_limit_with_a_group_that_may_be_empty_needs_a_scan():
+def test_series_limit_with_a_group_that_may_be_empty_lists_only_possible_groups():
     sql = f"SELECT lane, count(*) FROM shipments WHERE lane IN {TOP.replace('LIMIT 1', 'LIMIT 9')} GROUP BY 1"
-    assert_needs_exact(sql, RankingSource(avg=DISTANT_AVERAGES, may_be_empty=["L1"]))
+    result = run_query(sql, RankingSource(avg=DISTANT_AVERAGES, may_be_empty=["L1"]))
+    assert result.table["may_be_empty"].to_pylist() == [True, True]
+    assert result.max_relative_error == result.selection_error == math.inf
+    assert_needs_exact(f"SELECT count(*) FROM ({sql}) lanes", RankingSource(avg=DISTANT_AVERAGES, may_be_empty=["L1"]))
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT * FROM ({}) chart LIMIT 1000",
+        "WITH chart AS ({}) SELECT * FROM chart ORDER BY 2 DESC",
+        "SELECT k, n * 1.5 FROM ({}) chart(k, n) WHERE k <> 'L1'",
+    ],
+)
+@pytest.mark.parametrize("aggregate", ["count(*)", "sum(cost)", "1.0 * count(*) / (SELECT count(*) FROM shipments)"])
+def test_others_group_has_a_width_in_a_subquery(template, aggregate):
+    sql = template.format(OTHERS.format(aggregate))
+    result = run_query(sql, RankingSource(avg=DISTANT_AVERAGES))
+    expected = list_rows(run_query(sql.replace(TOP, "('L0')")).table)
+    assert result.max_relative_error < 0.02
+    for (name, _, low, high, _), row in zip(list_rows(result.table), expected, strict=True):
+        assert name == row[0] and low < row[1] < high
+    assert_needs_exact(sql, RankingSource(avg=CLOSE_AVERAGES))
 
 
 @pytest.mark.parametrize(("may_be_empty", "code"), [("b", ErrorCode.NEEDS_EXACT), ("", ErrorCode.UNSUPPORTED)])

@@ -55,6 +55,7 @@ IDLE_TIMEOUT_S = 600.0
 SUBSCAN_ROW_COUNT = 500_000
 
 _FAN_OUT = 8
+_MAX_ADDED_PAGE_BYTES = 16 << 20  # If each row of a page is joined to the longest texts.
 _PAGE_TIMEOUT_S = 5.0
 _HEDGE_AFTER_S = 1.0
 _RETRY_DELAY_S = 0.1
@@ -164,11 +165,15 @@ class _Export:
     async def generate_pages(self) -> AsyncGenerator[pa.Table, None]:
         stage = self._resolved.stage
         skipped_count, remaining_count = stage.offset, stage.limit
+        added_bytes = await self._run_in_thread(self._resolved.measure_added_texts)
+        max_row_count = _MAX_ADDED_PAGE_BYTES // (added_bytes + 1) + 1
         with self._exporter.limit.reserve(1, self._user_name):
             async for rows in self._generate_sorted_rows() if self._resolved.order else self._generate_rows():
                 rows, skipped_count = rows[skipped_count:][:remaining_count], max(skipped_count - len(rows), 0)
                 for part in slice_table(rows, PAGE_BYTES):
-                    yield await self._run_in_thread(partial(self._resolved.project_rows, part))
+                    for start in range(0, len(part), max_row_count):
+                        page = part.slice(start, max_row_count)
+                        yield await self._run_in_thread(partial(self._resolved.project_rows, page))
                 if remaining_count is not None and (remaining_count := remaining_count - len(rows)) == 0:
                     return
 

@@ -39,15 +39,14 @@ def find_claimed_cells(cells: list[pa.Array]) -> np.ndarray:
 
 
 def can_answer_without_limits(stage: Stage) -> bool:
-    """Return whether the result of `stage` holds at the stated confidence if only intervals decide its subqueries.
+    """Return whether the result of `stage` holds at the stated confidence if only intervals decide its top groups.
 
     Both bounds of a MIN or MAX must be certain, and only a number can have a small width.
     """
     scan, outputs = stage.source, compress(stage.outputs, stage.output_measures)
     if not isinstance(scan, AggregateScan) or any(measure.function in ("min", "max") for measure in scan.measures):
         return False
-    names_groups = bool(stage.subqueries) and all(subquery.names_groups for subquery in stage.subqueries)
-    return names_groups and all(output.type in NUMBER_TYPES for output in outputs)
+    return all(output.type in NUMBER_TYPES for output in outputs)
 
 
 def remove_limits(stage: Stage, frame: Frame) -> Frame:

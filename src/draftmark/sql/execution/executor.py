@@ -57,10 +57,12 @@ from draftmark.sql.expressions import (
     Constant,
     Expression,
     Slot,
+    SqlType,
     build_invalid_error,
     build_needs_exact_error,
     build_unsupported_error,
     find_calls,
+    walk_expression,
 )
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.filters import (
@@ -134,8 +136,11 @@ def _build_lookup_table(subquery: Subquery, frame: Frame) -> LookupTable:
 
 
 class _Executor:
-    def __init__(self, source: RowSource, miss_rate_share: float) -> None:
-        self._source, self._miss_rate_share = source, miss_rate_share
+    def __init__(self, source: RowSource, miss_rate_share: float, interval_source: RowSource | None = None) -> None:
+        """If `source` returns hard limits, `interval_source` returns the intervals of the same aggregations."""
+        self._source, self._miss_rate_share, self._interval_source = source, miss_rate_share, interval_source
+        self._unproven_indices: set[int] = set()  # Of the subqueries whose rows only `interval_source` decides.
+        self._possibly_empty_indices: set[int] = set()  # Of the series limits that list a group that may be empty.
         self._tables: dict[int, LookupTable] = {}
         self.max_selection_error = 0.0
         self.contender_ratio = 1.0  # The largest product of the ratios of nested stages.
@@ -156,6 +161,8 @@ class _Executor:
             projection = project_rows(
                 stage, await self._load_frame(source, keeps_possible_rows, is_empty), keeps_possible_rows
             )
+        if stage.subqueries:
+            projection = self._withdraw_subquery_claims(stage, projection)
         self.max_selection_error = max(self.max_selection_error, projection.compute_selection_error())
         self.contender_ratio *= projection.compute_contender_ratio(keeps_possible_rows)
         self.contender_ratio = max(self.contender_ratio, sibling_ratio)
@@ -165,14 +172,36 @@ class _Executor:
         """Return `stage` with their results in its expressions."""
         combines_rows = keeps_possible_rows or isinstance(stage.source, WindowScan)
         for subquery in stage.subqueries:
-            await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
+            needs_certain_rows = combines_rows or not subquery.is_series_limit
+            try:
+                await self._run_subquery(subquery, needs_certain_rows, is_empty)
+            except DraftmarkError as error:
+                is_optional = subquery.names_groups and not combines_rows and can_answer_without_limits(stage)
+                if error.code is not ErrorCode.NEEDS_EXACT or self._interval_source is None or not is_optional:
+                    raise
+                executor = _Executor(self._interval_source, self._miss_rate_share)
+                await executor._run_subquery(subquery, needs_certain_rows, is_empty)
+                self._tables[subquery.index] = executor._tables[subquery.index]
+                self._unproven_indices.add(subquery.index)
         return stage.replace_expressions(partial(resolve_subqueries, tables=self._tables, folds_constants=False))
+
+    def _withdraw_subquery_claims(self, stage: Stage, projection: Projection) -> Projection:
+        """Remove from `projection` what the subqueries of `stage` leave uncertain."""
+        indices, frame = {subquery.index for subquery in stage.subqueries}, projection.frame
+        if indices & self._unproven_indices:
+            frame = remove_limits(stage, frame)
+        if indices & self._possibly_empty_indices:
+            is_certain, self.max_selection_error = np.zeros(frame.row_count, np.bool_), np.inf
+            frame = replace(frame, is_certain=is_certain, has_rows=is_certain)
+        return projection if frame is projection.frame else replace(projection, frame=frame, _row_errors=None)
 
     async def _run_subquery(self, subquery: Subquery, needs_certain_rows: bool, is_empty: bool) -> None:
         frame = await self._load_frame(subquery.stage, needs_certain_rows, is_empty)
-        # The groups that a series limit lists would count as having rows, even if it has them only as possible groups.
-        if (exists := frame.is_certain if needs_certain_rows else frame.has_rows) is not None and not exists.all():
-            if not (needs_certain_rows and subquery.allows_uncertain_rows):
+        if not needs_certain_rows:
+            if frame.has_rows is not None and not frame.has_rows.all():
+                self._possibly_empty_indices.add(subquery.index)
+        elif frame.is_certain is not None and not frame.is_certain.all():
+            if not subquery.allows_uncertain_rows:
                 raise build_needs_exact_error("the estimates do not decide which rows a subquery has")
             frame = _mark_possible_nulls(frame, subquery.key_count)
         self._tables[subquery.index] = _build_lookup_table(subquery, frame)
@@ -308,7 +337,8 @@ def _get_column_index(plan: SelectPlan, output_index: int) -> int:
 
 
 async def _replay_stage(stage: Stage, recording: Recording, uses_limits: bool) -> Frame:
-    executor = _Executor(ReplayedSource(recording, uses_limits), recording.miss_rate_share)
+    interval_source = ReplayedSource(recording, False) if uses_limits else None
+    executor = _Executor(ReplayedSource(recording, uses_limits), recording.miss_rate_share, interval_source)
     return (await executor.run_stage(stage, keeps_possible_rows=False)).frame
 
 
@@ -320,12 +350,7 @@ async def _compute_limits(stage: Stage, recording: Recording, frame: Frame) -> F
         if group_ids is None:
             group_ids = (await _replay_stage(request_group_ids(stage, None), recording, False)).group_ids
     if group_ids is None:
-        try:
-            limits = await _replay_stage(stage, recording, True)
-        except DraftmarkError as error:
-            if error.code is not ErrorCode.NEEDS_EXACT or not can_answer_without_limits(stage):
-                raise
-            return remove_limits(stage, frame)
+        limits = await _replay_stage(stage, recording, True)
     else:
         limits = await _replay_stage(request_group_ids(stage, tuple(group_ids)), recording, True)
         indices = pc.index_in(pa.array(group_ids, pa.string()), pa.array(limits.group_ids, pa.string()))
@@ -382,7 +407,8 @@ async def _run_root_stage(stage: Stage, source: RowSource) -> tuple[Projection, 
         except DraftmarkError as error:
             if error.code is not ErrorCode.INVALID_REQUEST or recording.has_certain_bounds:
                 raise
-            await _replay_stage(stage, recording, True)  # It raises an error that is certain.
+            limit_executor = _Executor(ReplayedSource(recording, True), share)
+            await limit_executor.run_stage(stage, keeps_possible_rows=False)  # It raises an error that is certain.
             message = f"the estimates give an error that the rows may not ({error.message})"
             raise build_needs_exact_error(message) from None
         is_adjusted_by_source = isinstance(stage.source, AggregateScan) and executor.aggregation_count == 1
@@ -401,6 +427,18 @@ class ResolvedExport:
     scan: PreviewScan
     predicate: Predicate
     order: tuple[RowOrder, ...]
+
+    def measure_added_texts(self) -> int:
+        """Return the most bytes that constants and subqueries can add to the texts of one row."""
+        size_bytes = 0
+        for node in chain.from_iterable(map(walk_expression, self.stage.outputs)):
+            if node.type is SqlType.TEXT and type(node) is Constant:
+                size_bytes += pa.scalar(node.value or "").as_buffer().size
+            elif node.type is SqlType.TEXT and type(node) is Call and node.name == "lookup":
+                texts = node.parameter.table.frame.columns[node.parameter.output_index].estimate
+                texts = texts.dictionary if pa.types.is_dictionary(texts.type) else texts
+                size_bytes += pc.max(pc.binary_length(texts)).as_py() or 0
+        return size_bytes
 
     def project_rows(self, rows: pa.Table) -> pa.Table:
         frame = project_rows(Stage(self.scan, self.stage.outputs), _load_rows(self.scan, rows), False).frame

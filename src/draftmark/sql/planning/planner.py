@@ -48,7 +48,7 @@ from draftmark.sql.planning.plan import (
     TableRows,
 )
 from draftmark.sql.planning.relations import SINGLE_ROW_KEYS, LookupSource, Relation, join_relations, unify_keys
-from draftmark.sql.planning.series_limits import are_groups_named_by_keys, selects_only_groups
+from draftmark.sql.planning.series_limits import are_groups_named_by_keys, find_unique_keys, selects_only_groups
 from draftmark.sql.planning.stages import (
     MAX_PREVIEW_ROW_COUNT,
     build_aggregate_stage,
@@ -228,7 +228,9 @@ class _Planner:
         slots = [create_common_slot(index, outputs) for index, outputs in enumerate(columns)]
         union = Stage(Concatenation(stages), tuple(slots), is_grouped=any(stage.is_grouped for stage in stages))
         scope = [ScopeColumn(source.alias, *column) for column in zip(select.names, slots, strict=True)]
-        return Relation(scope, stages[0] if len(stages) == 1 else union)
+        if len(stages) > 1:
+            return Relation(scope, union)
+        return Relation(scope, stages[0], unique_keys=find_unique_keys(select, relation, slots))
 
     def _unify_outputs(self, queries: Sequence[Query], selects: Sequence[BoundSelect]) -> list[list[Expression]]:
         """Return, for each column of a UNION, the outputs of its branches in their common type."""

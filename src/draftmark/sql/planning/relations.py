@@ -38,6 +38,7 @@ class Relation(NamedTuple):
     condition: Expression = TRUE
     subqueries: "tuple[LookupSource, ...]" = ()
     sort_keys: tuple[SortKey, ...] = ()  # Of an inlined subquery.
+    unique_keys: tuple[Expression, ...] | None = None  # If known, columns that identify a row, even before any LIMIT.
 
 
 class LookupSource:
