@@ -17,4 +17,10 @@ their rounding where they cancel, as `SUM(ended - started)` had. `auto` then sca
 
 **Cost.** Integer sums have a width of about 1e-14 of their stratum's total, once that exceeds 2^53 units. Smaller ones stay exact.
 
+**Found later, by the independent test of this fix.** `SUM(ended)::numeric - SUM(started)::numeric` was 9 [9, 9] for 10, and a `SUM` over `UNION ALL` of signed
+totals escaped too. The width now applies to every number type, and to outer and window sums. An error below the last digit of the type adds none.
+
+**Open.** That width makes `MAX` or `to_char` of a small difference need a scan, and `SUM(x) - MAX(SUM(x)) OVER ()` has it around its 0. 0.5.0 answered those from
+its models. Taking equal totals as an exact 0 would restore the bug for durations below the spacing of the totals. A fix must know that both come from the same row.
+
 **Tests.** `tests/model/test_rounded_bounds.py`.

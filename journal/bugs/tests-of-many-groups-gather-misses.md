@@ -12,4 +12,8 @@ in a window's order.
 
 **Cost.** Such a query runs again with wider intervals: *z* is 3.4 for 100 undecided rows and 4.0 for 1,000, instead of 2.24.
 
+**Found later, by the independent test of this fix.** Rounding to cents or `nullif(x, 0)` in a subquery doubled the intervals, since each row with any width
+counted as undecided. Now each step is evaluated. A comparison counts where it is open, and a rounding where the interval spans fewer than 8 of its steps.
+A `LEFT JOIN` to rows with undecided steps still gets the lower miss rate, although it combines none.
+
 **Tests.** `tests/model/test_joint_misses.py`, and the count of groups in `tests/sql/test_undecided_selections.py`.

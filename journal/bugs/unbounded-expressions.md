@@ -25,4 +25,7 @@ retrained at 1.4 GB. With 200,000 rows and 10 GB of generated texts, the node pe
 **Cost.** About 15 µs for each expression of a query: 0.10 to 0.13 ms became 0.115 to 0.145 ms, as the minimum of 3,000 runs. Scans of
 1M rows differed by less than the host's noise. A generated `NUMERIC` quotient still takes about 9 µs a row.
 
+**Found later, by the independent test of this fix.** An export that joined narrow rows to texts of 4 kB was refused, since its pages were cut by the bytes of the scanned
+columns. They are now also cut by the longest joined and constant texts (`tests/gateway/test_exports.py`).
+
 **Tests.** `tests/limits/test_expression_limits.py`, and the test of a large joined table in `tests/sql/test_joined_values.py`.

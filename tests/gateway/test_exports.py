@@ -55,6 +55,16 @@ def test_every_row_arrives_once(session, table, mode):
     assert rows["lane"][-1].as_py() == "lane-49" and rows.schema.metadata[b"status"] == b"complete"
 
 
+def test_narrow_rows_are_joined_to_long_texts(session, table):
+    texts, text_length = session.create_table("lane TEXT, terms TEXT"), 60_000
+    watermark = session.insert_columns(texts, lane=["lane-0", "lane-1"], terms=["a" * text_length, "b" * text_length])
+    sql = f"SELECT terms FROM {table} JOIN {texts} USING (lane)"
+    request = {"sql": sql, "min_watermark": watermark}
+    with session.stream("POST", "/v1/query", json=request, headers={"Accept": ARROW_CONTENT_TYPE}) as response:
+        assert response.status_code == 200, response.read()
+        assert sum(map(len, response.iter_bytes())) // text_length >= ROW_COUNT // 25
+
+
 def test_order_limit_and_offset(session, table):
     answer = session.run_query(f"SELECT id FROM {table} ORDER BY lane DESC, -x LIMIT 150000 OFFSET 20001")
     expected = sorted(IDS.tolist(), key=lambda each: (str(each % 50), each), reverse=True)[20_001:170_001]

@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.errors import DraftmarkError
 from tests.model.local_table import LocalTable, create_rows
 
 ROW_COUNT = 100_000
@@ -43,12 +44,24 @@ def test_difference_of_large_integer_sums_has_zero_width_only_if_exact(state):
         assert_no_false_exact_value(table, f"SELECT date_trunc('day', ts) AS k, {value} AS v FROM events GROUP BY 1")
 
 
+SIGNED_TOTALS = (
+    "SELECT ts::date AS k, 1 AS s, SUM(z) AS n FROM events GROUP BY 1 "
+    "UNION ALL SELECT ts::date, -1, -SUM(x) FROM events GROUP BY 1"
+)
+
+
 @pytest.mark.parametrize(
     "sql",
     [
         "SELECT date_trunc('day', ts) AS k, SUM(z) - SUM(x) AS v FROM events GROUP BY 1",
         "SELECT date_trunc('day', ts) AS k, AVG(z) + -AVG(x) AS v FROM events GROUP BY 1",
         "SELECT k, b - a AS v FROM (SELECT ts::date AS k, SUM(x) AS a, SUM(z) AS b FROM events GROUP BY 1) days",
+        "SELECT ts::date AS k, SUM(z)::numeric - SUM(x)::numeric AS v FROM events GROUP BY 1",
+        "SELECT ts::date AS k, round(SUM(z)::numeric, 3) - round(SUM(x)::numeric, 3) AS v FROM events GROUP BY 1",
+        "SELECT ts::date AS k, (1e4 * SUM(z))::bigint - (1e4 * SUM(x))::bigint AS v FROM events GROUP BY 1",
+        f"SELECT k, SUM(n) AS v FROM ({SIGNED_TOTALS}) totals GROUP BY 1",
+        f"SELECT k, AVG(n::numeric) AS v FROM ({SIGNED_TOTALS}) totals GROUP BY 1",
+        f"SELECT k, v FROM (SELECT k, s, SUM(n) OVER (PARTITION BY k) AS v FROM ({SIGNED_TOTALS}) t) w WHERE s = 1",
     ],
 )
 def test_difference_of_float_totals_has_the_width_of_their_rounding(sql):
@@ -57,11 +70,26 @@ def test_difference_of_float_totals_has_the_width_of_their_rounding(sql):
         "settled", "FLOAT8", lambda *_: starts, lambda random, _: starts + random.random(ROW_COUNT) / 100
     )
     assert table.plan_query(sql).adds_float_totals and not table.plan_query(sql, is_exact=True).adds_float_totals
-    assert all(low <= expected <= high for expected, _, low, high in list_cells(table, sql))
-    for value in ("SUM(z) + SUM(x)", "MAX(z) - MIN(x)"):
+    assert all(low <= expected <= high and low < high for expected, _, low, high in list_cells(table, sql))
+    for value in ("SUM(z) + SUM(x)", "SUM(z)::numeric + SUM(x)::numeric", "MAX(z) - MIN(x)"):
         assert all(
             low == high for *_, low, high in list_cells(table, f"SELECT lane AS k, {value} AS v FROM events GROUP BY 1")
         )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a total and its copy in a window count as two totals")
+def test_gap_to_the_largest_float_total_is_exact():
+    table = build_table("settled", "FLOAT8", lambda random, _: random.random(ROW_COUNT))
+    sql = "SELECT lane AS k, SUM(x) - MAX(SUM(x)) OVER () AS v FROM events GROUP BY 1"
+    assert all(low == high for *_, low, high in list_cells(table, sql))
+
+
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="the width of rounding counts as that of an estimate")
+def test_extreme_of_small_float_differences_needs_no_scan():
+    costs = np.random.default_rng(2).uniform(1, 2, ROW_COUNT)
+    table = build_table("settled", "FLOAT8", lambda *_: costs, lambda *_: costs * 1.0005)
+    sql = "SELECT 1 AS k, MAX(n) AS v FROM (SELECT SUM(z) - SUM(x) AS n FROM events GROUP BY lane) margins"
+    assert all(low <= expected <= high for expected, _, low, high in list_cells(table, sql))
 
 
 def test_bound_beyond_the_range_of_bigint_is_no_error():

@@ -98,6 +98,12 @@ def test_others_group_has_a_width_in_a_subquery(template, aggregate):
     assert_needs_exact(sql, RankingSource(avg=CLOSE_AVERAGES))
 
 
+@pytest.mark.xfail(strict=True, raises=DraftmarkError, reason="only hard limits may decide the rows of a window")
+def test_others_group_has_a_share_of_a_window_total():
+    sql = OTHERS.format("1.0 * count(*) / sum(count(*)) OVER ()")
+    assert run_query(sql, RankingSource(avg=DISTANT_AVERAGES)).max_relative_error < 0.02
+
+
 @pytest.mark.parametrize(("may_be_empty", "code"), [("b", ErrorCode.NEEDS_EXACT), ("", ErrorCode.UNSUPPORTED)])
 def test_duplicate_key_is_an_error_only_if_both_rows_exist(may_be_empty, code):
     groups = "SELECT length(lane) AS k, count(*) AS n FROM shipments GROUP BY lane"
@@ -107,9 +113,8 @@ def test_duplicate_key_is_an_error_only_if_both_rows_exist(may_be_empty, code):
     assert error.value.code is code
 
 
-def test_count_of_groups_allows_for_the_undecided_ones_although_as_many_certainly_pass():
-    counts = {str(lane): (200, 190, 210) if lane % 2 else (900, 890, 910) for lane in range(600)}
-    source, shares = LaneSource(count=counts), []
+def measure_miss_rate_share(sql, source):
+    shares = []
     estimate_groups = source.aggregate
 
     async def record_share(aggregation, select_groups):
@@ -117,8 +122,32 @@ def test_count_of_groups_allows_for_the_undecided_ones_although_as_many_certainl
         return await estimate_groups(aggregation, select_groups)
 
     source.aggregate = record_share
-    run_query(f"SELECT count(*) FROM ({BY_LANE} HAVING count(*) > 200) lanes", source)
-    assert shares[-1] <= 0.01
+    run_query(sql, source)
+    return shares[-1]
+
+
+def test_count_of_groups_allows_for_the_undecided_ones_although_as_many_certainly_pass():
+    counts = {str(lane): (200, 190, 210) if lane % 2 else (900, 890, 910) for lane in range(600)}
+    sql = f"SELECT count(*) FROM ({BY_LANE} HAVING count(*) > 200) lanes"
+    assert measure_miss_rate_share(sql, LaneSource(count=counts)) <= 0.01
+
+
+@pytest.mark.parametrize(
+    ("value", "is_undecided"),
+    [
+        ("round(avg(cost)::numeric, 2)", False),
+        ("1 / nullif(avg(cost), 0)", False),
+        ("CASE WHEN avg(cost) > 1 THEN avg(cost) END", False),
+        ("round(avg(cost))", True),
+        ("round(avg(cost)::numeric, -1)", True),
+        ("1 / nullif(avg(cost), 5)", True),
+        ("CASE WHEN round(avg(cost)::numeric, 2) > 5 THEN avg(cost) ELSE 0 END", True),
+    ],
+)
+def test_only_undecided_steps_lower_the_miss_rate(value, is_undecided):
+    source = LaneSource(avg={str(lane): (5.1, 4.0, 6.0) for lane in range(600)})
+    share = measure_miss_rate_share(f"SELECT sum(n) FROM (SELECT {value} AS n FROM shipments GROUP BY lane) g", source)
+    assert share <= 0.01 if is_undecided else share == 1
 
 
 def test_null_estimate_of_a_large_value_is_visible():

@@ -205,7 +205,8 @@ def get_scale(expression: Expression) -> int | None:
         return None
     if name in ("*", "unscale"):
         return sum(scales) + (expression.parameter or 0)
-    return max(scales) if name in ("+", "-", "%", "case", "cast", "limit_digits", "unless_empty") else None
+    keeps_scale = name in ("+", "add_totals", "-", "%", "case", "cast", "limit_digits", "unless_empty")
+    return max(scales) if keeps_scale else None
 
 
 def describe_expression(expression: Expression) -> str:

@@ -18,6 +18,7 @@ from draftmark.concurrency.query_budget import check_budget
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.evaluation.chunks import get_chunk
+from draftmark.sql.evaluation.float_totals import compute_magnitudes, widen_cancelled_sums
 from draftmark.sql.evaluation.frames import (
     Frame,
     is_exact_interval,
@@ -54,8 +55,6 @@ _MONOTONIC_OPERATORS = frozenset(
     {"+", "-", "*", "/", "<", "<=", ">", ">=", "not", "floor", "ceil", "round", "cast", "sqrt", "ln", "log", "exp"}
     | {"bucket", "unscale", "limit_digits", "count_days", "shortest_decimal", "drop_digits", "clamp"}
 )
-_MAX_CANCELLATION_RATIO = 1000  # A sum that is no smaller than its terms by this ratio is as precise as a scan's.
-_TOTAL_ROUNDING_SHARE = 2.0**-31  # Of a float total: 2^22 additions that all round in one direction.
 _TEMPORARY_ROW_BYTES = 24  # Of the arrays that one operator allocates.
 OBJECT_BYTES = 100  # Of a Python integer, a column's Decimal, or a string without its characters.
 _MAX_TEMPLATE_GROWTH = 3  # From a pattern of to_char() to its text, as from "Day" to "Wednesday".
@@ -232,14 +231,22 @@ def _evaluate_numeric_call(call: Call, operands: list[Vector], is_active: np.nda
     return result
 
 
+def _evaluate_operator(call: Call, operands: list[Vector], is_active: np.ndarray) -> Vector:
+    if all(operand.is_exact for operand in operands):
+        return _evaluate_exact_call(call, operands, is_active)
+    if SqlType.NUMERIC in (call.type, call.arguments[0].type):
+        return _evaluate_numeric_call(call, operands, is_active)
+    return _evaluate_strict_call(call, operands, is_active)
+
+
 def _add_totals(call: Call, totals: list[Vector], is_active: np.ndarray) -> Vector:
-    """Each of the float `totals` was rounded while its rows were added, which matters where they cancel."""
-    addition = create_call("+", call.arguments[:2], call.type)
-    result = reduce(lambda left, right: _evaluate_strict_call(addition, [left, right], is_active), totals)
-    magnitudes = sum(np.abs(total.values) for total in totals) * ~result.is_always_null
-    errors = np.where(magnitudes > _MAX_CANCELLATION_RATIO * np.abs(result.values), magnitudes, 0)
-    errors *= _TOTAL_ROUNDING_SHARE
-    return result._replace(low=result.low - errors, high=result.high + errors) if errors.any() else result
+    """Each of the float `totals` was rounded while its rows were added, which matters where they cancel.
+
+    If the parameter of `call` is "-", it subtracts instead.
+    """
+    operator = create_call(call.parameter or "+", call.arguments[:2], call.type)
+    result = reduce(lambda left, right: _evaluate_operator(operator, [left, right], is_active), totals)
+    return widen_cancelled_sums(result, reduce(np.add, map(compute_magnitudes, totals)), call)
 
 
 def compute_truth(vector: Vector, truth_value: bool = True) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -383,11 +390,7 @@ def _evaluate_node(expression: Expression, frame: Frame, is_active: np.ndarray) 
         return Vector(
             first.values, first.is_null | is_empty, first.low, first.high, can_be_null, first.is_always_null | is_empty
         )
-    if all(operand.is_exact for operand in operands):
-        return _evaluate_exact_call(expression, operands, is_active)
-    if SqlType.NUMERIC in (expression.type, expression.arguments[0].type):
-        return _evaluate_numeric_call(expression, operands, is_active)
-    return _evaluate_strict_call(expression, operands, is_active)
+    return _evaluate_operator(expression, operands, is_active)
 
 
 def evaluate_chunk(expression: Expression, frame: Frame, is_active: np.ndarray) -> Vector:

@@ -20,9 +20,11 @@ from draftmark.sql.execution.cell_kernels import locate_ties, raise_rank_errors
 from draftmark.sql.execution.scaled_cells import find_native_column
 from draftmark.sql.execution.selection import FilteredFrame
 from draftmark.sql.expressions import TRUE, Call, Expression, SortKey, find_calls
-from draftmark.sql.planning.plan import Stage, StageSource, collect_slot_indices, has_steps
+from draftmark.sql.planning.plan import Stage, StageSource, collect_slot_indices, list_steps
 
 _COMPARISONS = ("<", "<=", ">", ">=")
+_MIN_CONTINUOUS_STEP_COUNT = 8  # If an interval spans that many steps of a rounding, its errors cancel as without it.
+_MAX_EVALUATED_STEP_COUNT = 16  # Nested steps take quadratic time, so beyond this each counts as undecided.
 
 
 class Contenders(NamedTuple):
@@ -83,12 +85,36 @@ def find_contenders(stage: Stage, selection: FilteredFrame, keeps_possible_rows:
     return contenders
 
 
-def count_undecided_steps(expression: Expression, source: StageSource, values: Interval) -> int:
-    """Count the `values` of `expression` in which a comparison or a rounding of estimates may be undecided."""
-    if is_exact_interval(values) or not has_steps(expression, source):
+def _find_uncertain_rows(vector: Vector) -> np.ndarray:
+    return (vector.can_be_null | (vector.low != vector.high)) & ~vector.is_always_null
+
+
+def _find_undecided_rows(step: Call, frame: Frame) -> np.ndarray:
+    vector = evaluate_vector(step, frame)
+    is_undecided = _find_uncertain_rows(vector)
+    if step.name in ("round", "floor", "ceil"):
+        widths = vector.high.astype(float) - vector.low.astype(float)
+        is_undecided &= widths < _MIN_CONTINUOUS_STEP_COUNT * 10.0 ** -np.clip(step.parameter or 0, -300, 300)
+    return is_undecided
+
+
+def count_undecided_steps(
+    expression: Expression, source: StageSource, values: Interval, frame: Frame, indices: np.ndarray | None = None
+) -> int:
+    """Count the `values` of `expression` in which a comparison or a rounding of estimates may be undecided.
+
+    They belong to the rows of `frame` at `indices`, or to all of its rows.
+    """
+    if is_exact_interval(values) or not (steps := list_steps(expression, source)):
         return 0
-    vector = load_interval(values, expression.type)
-    return int(np.count_nonzero((vector.can_be_null | (vector.low != vector.high)) & ~vector.is_always_null))
+    rows = np.flatnonzero(_find_uncertain_rows(load_interval(values, expression.type)))
+    if not len(rows) or len(steps) > _MAX_EVALUATED_STEP_COUNT:
+        return len(rows)
+    frame = frame.take_rows(rows if indices is None else indices[rows], collect_slot_indices([expression]))
+    # A step is evaluated without the conditions that guard it, so no row may raise an error.
+    frame = Frame(frame.columns, len(rows), is_certain=np.zeros(len(rows), np.bool_))
+    with np.errstate(all="ignore"):
+        return int(np.count_nonzero(reduce(np.logical_or, (_find_undecided_rows(step, frame) for step in steps))))
 
 
 def _compute_margins(stage: Stage, condition: Expression, frame: Frame, outcome: bool) -> np.ndarray:

@@ -102,7 +102,7 @@ class Projection:
             has_rows = fill_mask(selection.frame.has_rows, selection.frame.row_count)
             counts.append(int(np.count_nonzero(selection.can_pass & ~selection.must_pass & has_rows)))
         counts += [
-            count_undecided_steps(output, stage.source, column)
+            count_undecided_steps(output, stage.source, column, selection.frame, selection.indices)
             for output, column in zip(stage.outputs, self.frame.columns, strict=True)
         ]
         return max(counts)

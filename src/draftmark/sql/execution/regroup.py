@@ -11,11 +11,12 @@ from draftmark.concurrency.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluation.evaluator import evaluate_vector
+from draftmark.sql.evaluation.float_totals import widen_cancelled_rows
 from draftmark.sql.evaluation.frames import Frame, fill_mask, take_interval
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
 from draftmark.sql.evaluation.numeric_floats import sum_numbers
 from draftmark.sql.evaluation.vectors import Vector, require_exact, store_vector, widen_for_sum
-from draftmark.sql.expressions import Slot, build_needs_exact_error
+from draftmark.sql.expressions import Slot, build_needs_exact_error, get_scale
 from draftmark.sql.planning.plan import Regroup
 
 
@@ -87,7 +88,10 @@ def regroup_frame(regroup: Regroup, frame: Frame) -> Frame:
         if function in ("min", "max"):
             columns.append(groups.find_extremes(function, vector, frame.columns[index]))
         else:
-            totals = sum_numbers(vector, operand, partial(groups.sum_vector, is_count=function == "count"))
+            add_rows = partial(groups.sum_vector, is_count=function == "count")
+            totals = sum_numbers(vector, operand, add_rows)
+            if index - regroup.key_count in regroup.float_total_indices:
+                totals = widen_cancelled_rows(totals, vector, Slot(index, result_type, get_scale(operand)), add_rows)
             columns.append(store_vector(totals, result_type))
     if regroup.key_count == 0:
         return Frame(columns, 1)

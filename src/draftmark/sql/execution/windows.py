@@ -13,6 +13,7 @@ from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.binding.window_functions import Window
 from draftmark.sql.evaluation.evaluator import evaluate_expression
+from draftmark.sql.evaluation.float_totals import widen_cancelled_rows
 from draftmark.sql.evaluation.frames import Frame, fill_mask, take_interval
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
 from draftmark.sql.evaluation.numeric_floats import sum_numbers
@@ -184,11 +185,13 @@ def _evaluate_window(call: Call, scan: WindowScan, frame: Frame) -> tuple[Interv
         indices, is_unbounded = rows.select_rows(name, vector)
         results = take_interval(operands, indices)
     else:
-        totals = sum_numbers(vector, operand, partial(rows.add_values, name))
+        totals = sum_numbers(vector, operand, add_rows := partial(rows.add_values, name))
+        if scan.calls.index(call) in scan.float_total_indices:
+            totals = widen_cancelled_rows(totals, vector, call, add_rows)
         results, is_unbounded = store_vector(totals, call.type), rows.find_unbounded_sums(name)
     if is_unbounded.any():
         results = _remove_bounds(results, is_unbounded, call.type)
-    contender_count = max(rows.max_overlap_count, count_undecided_steps(operand, scan.source, operands))
+    contender_count = max(rows.max_overlap_count, count_undecided_steps(operand, scan.source, operands, rows.frame))
     return take_interval(results, pa.array(np.argsort(rows.order))), contender_count
 
 

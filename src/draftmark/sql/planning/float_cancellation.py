@@ -2,21 +2,17 @@
 
 from dataclasses import replace
 
-from draftmark.sql.binding.operators import build_arithmetic
 from draftmark.sql.binding.select_clauses import BoundSelect
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
+    NUMBER_TYPES,
     Call,
-    Constant,
     Expression,
-    SqlType,
     create_call,
     find_calls,
     replace_nodes,
 )
-from draftmark.sql.planning.plan import Stage, collect_measures
-
-_MINUS_ONE = Constant(-1.0, SqlType.DOUBLE)
+from draftmark.sql.planning.plan import Regroup, Stage, WindowScan, collect_measures
 
 
 def _reads_float_total(expression: Expression, source: Stage | None) -> bool:
@@ -26,17 +22,32 @@ def _reads_float_total(expression: Expression, source: Stage | None) -> bool:
     )
 
 
+def mark_sums_of_totals(stage: Stage) -> Stage:
+    """Return `stage` itself unless its source adds rows of float totals, by SUM or by a window function."""
+    source = stage.source
+    if isinstance(source, Regroup):
+        operands = list(zip(source.functions, source.source.outputs[source.key_count :], strict=True))
+        measures = [collect_measures(each, source.source.source) if name == "sum" else () for name, each in operands]
+    elif isinstance(source, WindowScan):
+        operands = [(call.parameter.name, call.arguments[0]) for call in source.calls]
+        measures = [collect_measures(each, source.source) if name == "sum" else () for name, each in operands]
+    else:
+        return stage
+    indices = frozenset(index for index, items in enumerate(measures) if any(item.is_float_total for item in items))
+    return replace(stage, source=replace(source, float_total_indices=indices)) if indices else stage
+
+
 def allow_for_cancellation(select: BoundSelect, source: Stage | None) -> BoundSelect:
     """`source` is None if `select` reads a table. Return `select` itself unless it adds or subtracts such totals."""
 
     def get_replacement(node: Expression) -> Expression | None:
         if type(node) is not Call or (node.name == "aggregate" and not source) or node in (select.group_by or ()):
             return node
-        if node.name not in ("+", "-") or node.type is not SqlType.DOUBLE or not _reads_float_total(node, source):
+        if node.name not in ("+", "-") or not _reads_float_total(node, source):
             return None
-        left, right = map(convert, node.arguments)
-        terms = left, right if node.name == "+" else build_arithmetic("*", right, _MINUS_ONE)
-        return create_call("add_totals", terms, SqlType.DOUBLE)
+        if any(term.type not in NUMBER_TYPES for term in node.arguments):
+            return None
+        return create_call("add_totals", tuple(map(convert, node.arguments)), node.type, node.name)
 
     def convert(expression: Expression) -> Expression:
         return replace_nodes(expression, get_replacement)

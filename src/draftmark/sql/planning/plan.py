@@ -184,6 +184,7 @@ class Regroup:
     key_count: int
     functions: tuple[str, ...]
     result_types: tuple[SqlType, ...]
+    float_total_indices: frozenset[int] = frozenset()  # The `functions` that add float totals, which may cancel.
 
     def get_column_measures(self, index: int) -> frozenset[MeasureId]:
         """An aggregate of exact values still depends on which groups exist."""
@@ -212,6 +213,7 @@ class WindowScan:
     source: "Stage"
     calls: tuple[Call, ...]
     listed_groups: "Stage | None" = None  # Those of `group_ids`, with NULL for `calls`, in case `source` omits some.
+    float_total_indices: frozenset[int] = frozenset()  # The `calls` that add float totals, which may cancel.
 
     def get_column_measures(self, index: int) -> frozenset[MeasureId]:
         """The estimates of other rows can miss when the row's own do not, so they count as further measures."""
@@ -378,15 +380,16 @@ def _is_continuous(call: Call) -> bool:
     )
 
 
-def has_steps(expression: Expression, source: StageSource) -> bool:
-    """Return whether `expression` compares or rounds estimates, so that their errors do not cancel over many rows."""
-    return any(
-        type(node) is Call
+def list_steps(expression: Expression, source: StageSource) -> list[Call]:
+    """Return the calls in `expression` that compare or round estimates, whose errors do not cancel over many rows."""
+    return [
+        node
+        for node in dict.fromkeys(walk_expression(expression))
+        if type(node) is Call
         and node.name not in _STEPLESS_NAMES
         and not _is_continuous(node)
-        and bool(collect_measures(node, source))
-        for node in walk_expression(expression)
-    )
+        and collect_measures(node, source)
+    ]
 
 
 def _can_lose_width(expression: Expression, source: StageSource) -> bool:

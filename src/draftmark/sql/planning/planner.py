@@ -35,7 +35,7 @@ from draftmark.sql.planning.assignments import assign_outputs
 from draftmark.sql.planning.column_comparisons import ComparedColumn, compile_comparisons, list_compared_columns
 from draftmark.sql.planning.column_substitution import substitute_columns, substitute_condition
 from draftmark.sql.planning.distinct_subqueries import inline_distinct_subquery
-from draftmark.sql.planning.float_cancellation import allow_for_cancellation
+from draftmark.sql.planning.float_cancellation import allow_for_cancellation, mark_sums_of_totals
 from draftmark.sql.planning.generated_rows import build_series_stage, build_values_stage, create_common_slot
 from draftmark.sql.planning.merged_keys import build_merged_stage, is_merged_key
 from draftmark.sql.planning.plan import (
@@ -140,19 +140,26 @@ class _Planner:
         else:
             stage = self._build_operator(select, relation, is_subquery, max_row_count)
         if select.has_windows:
-            stage = split_window_stage(stage)
+            stage = self._mark_sums_of_totals(split_window_stage(stage))
         if relation.subqueries:
             reads_stage = isinstance(relation.source, Stage)
             subqueries = tuple(self._build_subquery(item, select, reads_stage) for item in relation.subqueries)
             stage = replace(stage, subqueries=subqueries)
         return stage
 
+    def _mark_sums_of_totals(self, stage: Stage) -> Stage:
+        marked = stage if self._is_exact else mark_sums_of_totals(stage)
+        self.adds_float_totals |= marked is not stage
+        return marked
+
     def _build_operator(
         self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int | None
     ) -> Stage:
         source = relation.source
         if not isinstance(source, TableSchema):
-            return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
+            if select.group_by is None:
+                return build_plain_stage(select, source)
+            return self._mark_sums_of_totals(build_regroup_stage(select, source))
         select = substitute_columns(select, source, self._is_exact)
         rows = TableRows(select.where, None if source is self._schemas[0] else source.name, bool(relation.subqueries))
         if select.group_by is None:
