@@ -218,3 +218,29 @@ def test_end_of_a_connection_is_seen_behind_unread_input():
         writer.close()
 
     asyncio.run(close_client())
+
+
+def test_entry_with_an_expired_piece_is_confirmed(cluster, session, open_gateway, monkeypatch):
+    """A client leaves during the first transfer, and another gateway's write overtakes every transfer."""
+    table, transfers = session.create_table("id BIGINT PRIMARY KEY, n BIGINT"), []
+
+    async def run_writes():
+        async with open_gateway() as gateway:
+            user, call_primary = await gateway.authenticate_token(cluster.token), gateway._shard_client.call_primary
+            schema, has_transfer = await gateway.get_table(table, user), asyncio.Event()
+
+            async def call_slowly(shard_id, method, request, timeout_s):
+                if method is WRITE and any(isinstance(each, AppendRows) for each in decode_entry(request.entry)):
+                    transfers.append(request)
+                    abandoned.cancel()
+                    await asyncio.to_thread(session.insert_columns, table, id=[1], n=[2])
+                    has_transfer.set()
+                return await call_primary(shard_id, method, request, timeout_s)
+
+            monkeypatch.setattr(gateway._shard_client, "call_primary", call_slowly)
+            abandoned = asyncio.create_task(gateway.insert_rows(schema, pa.table({"id": [1], "n": [1]}), None, user))
+            await has_transfer.wait()
+            await gateway.insert_rows(schema, pa.table({"id": [1], "n": [3]}), None, user)
+
+    asyncio.run(run_writes())
+    assert len(transfers) <= 3 and read_rows(session, table) == [[1, 3]]

@@ -349,19 +349,23 @@ def test_transaction_that_loses_its_second_table_says_that_rows_are_stored(sessi
 
 
 @pytest.mark.parametrize("key", [None, "key"])
-def test_attempt_of_the_previous_release_that_omitted_an_empty_table_is_resumed(session, run_in_gateway, key):
+@pytest.mark.parametrize("later_count", [0, 1])
+def test_attempt_of_the_previous_release_that_omitted_an_empty_table_is_resumed(
+    session, run_in_gateway, key, later_count
+):
     empty, filled = (session.create_table("n BIGINT") for _ in range(2))
     statements = f"INSERT INTO {empty} SELECT 1 WHERE false", f"INSERT INTO {filled} VALUES (1)"
+    statements += (f"INSERT INTO {empty} VALUES (2)",) * later_count
     request = QueryRequest("", idempotency_key=key)
 
     async def commit_twice(gateway, user):
         inserts = [await gateway.prepare_insert(QueryRequest(sql), user) for sql in statements]
         writer, digest = gateway._table_writer, _combine_digests(user, [each.statement_digest for each in inserts])
-        attempt = InsertAttempt(writer._coordinator, digest, {inserts[1].schema.table_id: 0}, None)
+        attempt = InsertAttempt(writer._coordinator, digest, {each.schema.table_id: 0 for each in inserts[1:]}, None)
         await attempt._fence_earlier_attempts()
         await attempt.record_failure()
         await gateway.insert_rows(inserts[1].schema, inserts[1].rows, key or attempt.record.idempotency_key, user)
         await gateway.commit_inserts(inserts, request, user, Mock())
 
     run_in_gateway(commit_twice)
-    assert read_rows(session, filled) == [[1]]
+    assert (read_rows(session, filled), read_rows(session, empty)) == ([[1]], [[2]] * later_count)

@@ -235,10 +235,12 @@ class TableWriter:
     ) -> tuple[bytes, _Tables]:
         """Return the digest of a transaction and the tables that get a key, as its unfinished attempt had them.
 
-        Until `finalize-upgrade`, parameters have another digest. Release 0.5.0 also omitted the tables without rows.
+        Until `finalize-upgrade`, parameters have another digest. Release 0.5.0 also ignored statements without rows.
         """
         digest = _combine_digests(user, [insert.statement_digest for insert in inserts])
-        filled_tables = [each for each in tables if any(insert.rows.num_rows for insert in each)]
+        by_table_id = {each[0].schema.table_id: each for each in tables}
+        filled_ids = dict.fromkeys(insert.schema.table_id for insert in inserts if insert.rows.num_rows)
+        filled_tables = [by_table_id[table_id] for table_id in filled_ids]
         if idempotency_key is not None:
             for index, (table, filled) in enumerate(zip(tables, filled_tables, strict=False)):
                 if table is not filled:
@@ -253,7 +255,8 @@ class TableWriter:
                 return [decode_record(entry.value, AttemptRecord) for entry in entries.values()]
             return []
 
-        if len(filled_tables) < len(tables) and any(not each.start_tick for each in await read_records(filled_tables)):
+        has_other_keys = list(filled_ids) != list(by_table_id)
+        if has_other_keys and any(not each.start_tick for each in await read_records(filled_tables)):
             return previous, filled_tables
         return previous if previous != digest and await read_records(tables) else digest, tables
 

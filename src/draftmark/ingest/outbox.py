@@ -173,11 +173,11 @@ class ShardOutbox:
             if items and items[-1].size_bytes and (tick := self._get_issued_tick()):
                 # A shard that has missed ticks would give new rows an old stamp, which may already have expired.
                 items.insert(0, _QueuedCommand(CloseTick(tick), None, 0.0))
-            request = await self._build_request(items)
+            request, senders = await self._build_request(items)
             sent_at_s = time.monotonic()
             self._unanswered_since_s = self._unanswered_since_s or sent_at_s
             try:
-                response = await self._write_entry(request, items)
+                response = await self._write_entry(request, items, senders)
             except DraftmarkError as error:
                 self._window.release_slot(self, None)
                 self.last_error = error.message
@@ -202,9 +202,10 @@ class ShardOutbox:
                 if item.future is not None and not item.future.done():
                     item.future.set_result(result)
 
-    async def _write_entry(self, request: WriteRequest, items: list[_QueuedCommand]) -> WriteResponse:
-        """Confirm a refused entry that the primary has kept, unless one of its clients has left."""
-        senders = [sender for item in items for sender in item.senders]
+    async def _write_entry(
+        self, request: WriteRequest, items: list[_QueuedCommand], senders: list[Sender]
+    ) -> WriteResponse:
+        """Confirm a refused entry that the primary has kept, unless one of `senders` is abandoned."""
         for attempt_index in range(_MAX_CONFIRMATION_COUNT + 1):
             response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
             if response.time is None:  # A new primary of release 0.5.0 would apply only the empty entry.
@@ -220,8 +221,11 @@ class ShardOutbox:
             request = WriteRequest(self.shard_id, memoryview(encode_entry([CloseTick(0)])), order)
         return response
 
-    async def _build_request(self, items: list[_QueuedCommand]) -> WriteRequest:
-        """A piece of an abandoned write gets an expired lease, unless only a deletion can override it and none has."""
+    async def _build_request(self, items: list[_QueuedCommand]) -> tuple[WriteRequest, list[Sender]]:
+        """Return the request, and the senders of the pieces that it can store.
+
+        A piece of an abandoned write gets an expired lease, unless only a deletion can override it and none has.
+        """
         confirmed_time_s = min((sender.start_time_s for item in items for sender in item.senders), default=math.inf)
         if is_confirmed := _measure_keyed_age_s(items) is not None or confirmed_time_s <= self._refusal_time_s:
             confirmed_time_s = await confirm_senders()
@@ -237,7 +241,8 @@ class ShardOutbox:
             _measure_keyed_age_s(items),
             self._is_resending,
         )
-        return WriteRequest(self.shard_id, entry, order)
+        senders = [each for item in items for each in item.senders if not (is_confirmed and each.is_abandoned)]
+        return WriteRequest(self.shard_id, entry, order), senders
 
     def _requeue_commands(self, items: list[_QueuedCommand]) -> None:
         for item in reversed(items):
