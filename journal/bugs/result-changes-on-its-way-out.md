@@ -13,4 +13,9 @@ ConnectorX sends no `application_name`, so the defaults that dbt gets could not 
 would turn every such query into a scan, and still differ from the groups that the models list. Refusing streams over HTTP/1.0 would have broken
 exports behind nginx's defaults.
 
+**A regression**, found by the independent test of the fixes to writes and clients: over HTTP/1.0 and TLS, every stream hung after its last row. To wait for an
+empty write buffer, the gateway set its limit to 0. A TLS transport pauses at the limit, not above it, so it paused while empty and never resumed. Its limit is
+now 1 (`test_stream_for_http_1_0_ends_over_tls`). The wait does not cover the encrypted bytes in the TCP transport beneath, which uvloop does not expose. If
+those are lost, the client sees no `close_notify`, but no reset either.
+
 **Cost.** One `endswith` for each PostgreSQL statement.

@@ -50,3 +50,9 @@ class Channel:
         """Return once the write buffer is below its limit. The loss of the connection cancels the caller instead."""
         if self.is_writing_paused:
             await self._drained.wait()
+
+    async def flush_output(self) -> None:
+        """Return once the write buffer is empty. The lowered limit stays, so call this only before the close."""
+        # A TCP transport pauses above `high`. A TLS transport pauses at `high`, so 0 would pause it while it is empty.
+        self.transport.set_write_buffer_limits(high=1 if self.transport.get_extra_info("sslcontext") else 0, low=0)
+        await self.drain_output()

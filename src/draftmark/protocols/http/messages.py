@@ -126,8 +126,7 @@ class Request:
         if self._is_chunked:
             self.channel.write_buffers((b"0\r\n\r\n",))
         elif self._is_close_delimited:
-            self.channel.transport.set_write_buffer_limits(0)
-            await self.channel.drain_output()
+            await self.channel.flush_output()
             self.channel.set_reset_on_close(False)
 
     def _encode_head(self, status: int, headers: bytes, framing: bytes) -> bytes:
