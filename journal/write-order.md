@@ -66,6 +66,10 @@ fixes, and the host slowed down during the runs, so these show only that no larg
 | A transaction with a statement without rows, interrupted on 0.5.0 and repeated on a later gateway, was stored twice. | Such a table now has a key too, which shifts those of the others. | A record or key in the earlier numbering is resumed. The other direction, during a rolling upgrade, is still open. |
 | A transaction beside `replace_with` got a final error after it had stored rows. | Only retryable errors stated the outcome. | That error is retryable, and the others say what is stored. |
 
+The independent test of the fixes to writes and clients found that the `POLLRDHUP` check also dropped `GET /ready` from a probe that half-closes, as `nc -N` does.
+`GET` and `HEAD` write nothing, and now skip it (`test_probe_that_half_closes_is_answered`). A half-closed `POST` is still abandoned: the kernel reports a
+half-close and a close alike.
+
 One find stays open: a Python client with a cached table id, whose first attempt is lost, cannot tell an earlier rename from one during its call, and refuses.
 
 ## Limits

@@ -1,6 +1,7 @@
 """HTTP/1.x framing in the server and in the load benchmark, without a cluster."""
 
 import asyncio
+import json
 import re
 import socket
 import ssl
@@ -209,3 +210,41 @@ def test_request_that_arrives_with_the_end_of_its_connection_does_not_run():
             return [request.sql for request in gateway.requests]
 
     assert uvloop.run(run()) == ["SELECT 1"]
+
+
+@pytest.mark.parametrize("sql", [b"stream", b"1000000"])
+def test_stream_for_http_1_0_ends_over_tls(tmp_path, monkeypatch, sql):
+    monkeypatch.setattr("draftmark.protocols.http.result_sender._MAX_WHOLE_TABLE_BYTES", 0)
+    tls = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"])
+
+    def read_response(port):
+        context = ssl.create_default_context(cafile=tls.ca_file)
+        plain_client = socket.create_connection(("127.0.0.1", port), timeout=30)
+        with context.wrap_socket(plain_client, server_hostname="127.0.0.1", suppress_ragged_eofs=False) as client:
+            client.sendall(encode_query(b'{"sql": "%b"}' % sql, b"", b"1.0"))
+            return b"".join(iter(lambda: client.recv(1 << 16), b""))
+
+    async def run():
+        server = HttpServer(FakeGateway(), CollectorRegistry())
+        try:
+            return await asyncio.to_thread(
+                read_response, await server.start("127.0.0.1", 0, create_server_context(tls))
+            )
+        finally:
+            await server.close()
+
+    head, body = uvloop.run(run()).split(b"\r\n\r\n")
+    assert b"Content-Length" not in head
+    assert len(json.loads(body)["rows"]) == (2 if sql == b"stream" else int(sql))
+
+
+@pytest.mark.parametrize("method", [b"GET", b"HEAD"])
+def test_probe_that_half_closes_is_answered(method):
+    async def run():
+        async with open_connection() as (_, _, writer):
+            with socket.create_connection(writer.get_extra_info("peername"), timeout=30) as client:
+                client.sendall(method + b" /ready HTTP/1.0\r\n\r\n")
+                client.shutdown(socket.SHUT_WR)
+                return await asyncio.to_thread(client.recv, 1 << 16)
+
+    assert list_statuses(uvloop.run(run())) == [200]

@@ -25,6 +25,7 @@ _DISCARD_TIMEOUT_S = 30
 _LINGER_S = 0.1
 _UNAUTHENTICATED_USER_NAME = ":"  # No user has this name.
 _FRAMING_HEADER_NAMES = (b"content-length", b"transfer-encoding")
+_READ_ONLY_METHODS = (b"GET", b"HEAD")
 
 
 class ConnectionLimits(NamedTuple):
@@ -206,7 +207,8 @@ class HttpConnection(asyncio.Protocol):
     async def _serve_request(self, request: Request) -> None:
         channel = self._channel
         try:
-            require_open_connection(channel.transport)  # An abandoned write must not pass for a current one.
+            if request.method not in _READ_ONLY_METHODS:  # A probe may half-close, and still expects its response.
+                require_open_connection(channel.transport)  # An abandoned write must not pass for a current one.
             if b"expect" in request.headers and request.version == "1.1" and not request.is_complete:
                 channel.write_buffers([b"HTTP/1.1 100 Continue\r\n\r\n"])
             await self._answer_request(self, request)
