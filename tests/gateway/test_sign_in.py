@@ -204,3 +204,23 @@ def test_open_session_ends_once_its_entry_or_group_is_removed(site):
         asyncio.run(wait_until(lambda: is_ended(connections["dan"]), 30))
         asyncio.run(wait_until(lambda: is_ended(connections["eve"]), 30))
         assert not is_ended(connections["fay"])
+
+
+def test_sign_in_ends_the_open_session_that_has_a_revoked_group(site):
+    credentials = USER_DN.format(user="ann"), format_password("ann").encode()
+    with ExitStack() as stack:
+        directory = stack.enter_context(ldap3.Connection(site.slapd.ldap_url, *credentials, raise_exceptions=True))
+        dn = USER_DN.format(user="gil")
+        directory.add(dn, "inetOrgPerson", {"cn": "gil", "sn": "gil", "userPassword": format_password("gil")})
+        for name in ("viewers", "editors"):
+            directory.add(f"cn={name},ou=groups,{BASE_DN}", "groupOfNames", {"member": [dn]})
+        options = ["--group-role=viewers=reader", "--group-role=editors=writer", "--ldap-cache-s=300"]
+        gateway = stack.enter_context(site.run_gateway(*options))
+        old_connection = stack.enter_context(connect_user(gateway, "gil"))
+        connect_user(gateway, "gil").close()
+        old_connection.execute("SELECT 1")
+        directory.delete(f"cn=editors,ou=groups,{BASE_DN}")
+        new_connection = stack.enter_context(connect_user(gateway, "gil"))
+        with pytest.raises(psycopg.Error, match="LDAP entry or groups"):
+            old_connection.execute("SELECT 1")
+        assert new_connection.execute("SELECT 1").fetchone() == (1,)

@@ -37,8 +37,8 @@ class Authenticator:
         self._issuer = OidcIssuer(config.oidc) if config.oidc else None
         self._session_s = config.ldap.session_s if config.ldap else 0.0
         self._search_interval_s = config.ldap.cache_s if config.ldap and not config.ldap.user_dn else None
-        # By user name: the time.monotonic() of the last sign-in to a session, or of a later search, with its task.
-        self._searches: dict[str, tuple[float, asyncio.Task[Identity | None] | None]] = {}
+        # By user name: the time.monotonic() of the last search, also one by a session's sign-in, with its result.
+        self._searches: dict[str, tuple[float, asyncio.Future[Identity | None]]] = {}
         self._group_roles = config.group_roles
         self._graph = RoleGraph({})
         if (config.ldap or config.oidc) and not config.group_roles:
@@ -58,7 +58,8 @@ class Authenticator:
     async def authenticate_token(self, token: str, client_host: str) -> User:
         name, separator, password = token.partition(":")
         if self._directory and separator and not self._is_admin_token(token) and await self._is_external(name):
-            return await self._ask_directory(name, password, client_host, may_use_cache=True)
+            identity = await self._ask_directory(name, password, client_host, may_use_cache=True)
+            return await self._admit_identity(identity, folds_case=True)
         if record := await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S, client_host):
             graph = self.get_role_graph()
             if record is not graph.records.get(record.name) or not (user := graph.token_users.get(record.name)):
@@ -69,16 +70,21 @@ class Authenticator:
         raise _build_refusal()
 
     async def authenticate_password(self, name: str, password: str, client_host: str) -> User:
-        user = await self._ask_directory(name, password, client_host, may_use_cache=False)
-        self._searches[user.name] = (time.monotonic(), None)
+        start_s = time.monotonic()
+        identity = await self._ask_directory(name, password, client_host, may_use_cache=False)
+        if identity.name not in self._searches or self._searches[identity.name][0] <= start_s:
+            search: asyncio.Future[Identity | None] = asyncio.get_running_loop().create_future()
+            search.set_result(identity)  # It postpones the next search, so it must apply to the user's open sessions.
+            self._searches[identity.name] = (start_s, search)
+        user = await self._admit_identity(identity, folds_case=True)
         return replace(user, expires_at_s=time.time() + self._session_s)
 
-    async def _ask_directory(self, name: str, password: str, client_host: str, may_use_cache: bool) -> User:
+    async def _ask_directory(self, name: str, password: str, client_host: str, may_use_cache: bool) -> Identity:
         if not self._directory or not await self._is_external(name):
             raise _build_refusal()
         if not (identity := await self._directory.verify_password(name, password, client_host, may_use_cache)):
             raise _build_refusal()
-        return await self._admit_identity(identity, folds_case=True)
+        return identity
 
     async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials | None]:
         record = await self._catalog.find_user_by_name(user_name, MIN_COORDINATOR_TIMEOUT_S)
@@ -109,7 +115,7 @@ class Authenticator:
         await asyncio.wait([search], timeout=start_s + _MAX_SEARCH_WAIT_S - time.monotonic())
         self._apply_search(user, search)
 
-    def _apply_search(self, user: User, search: asyncio.Task[Identity | None] | None) -> None:
+    def _apply_search(self, user: User, search: asyncio.Future[Identity | None] | None) -> None:
         if search is None or not search.done() or search.cancelled() or search.exception():
             return
         identity = search.result()
