@@ -34,8 +34,8 @@ from draftmark.client.kafka.avro import AvroConverter
 from draftmark.client.kafka.consumer import Subscription, TopicConsumer, format_name_prefix
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.kafka.offsets import OffsetChecker, fetch_topic_id
-from draftmark.client.kafka.partition import Partition, PositionConflictError
-from draftmark.errors import DraftmarkError
+from draftmark.client.kafka.partition import DeadLetterTopic, Partition, PositionConflictError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.sql.parsing.parser import parse_statement
@@ -787,3 +787,32 @@ def test_group_that_another_table_uses_is_refused(client, table, producer, broke
         other.commit(offsets=[TopicPartition(table, 0, committed_offset := 4)], asynchronous=False)
         with nullcontext() if is_same_table else pytest.raises(DraftmarkError, match="a group for each table"):
             check_group()
+
+
+@pytest.mark.parametrize("stored_count", [0, 2])
+@pytest.mark.parametrize("failed_step", ["insert", "dead_letter"])
+def test_failed_batch_is_not_released(client, table, monkeypatch, stored_count, failed_step):
+    def raise_final_error(*_, **__):
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, "refused")
+
+    def open_with_dead_letters():
+        return Partition(client, client.get_table(table), "topic:0", DECODER, DeadLetterTopic(None, "bad"))
+
+    records = [Message(offset=n, value=value, timestamp=(1, 1)) for n, value in [(2, b'{"id": 2}'), (3, b"bad")]]
+    dead_letters = []
+    monkeypatch.setattr(DeadLetterTopic, "send_records", lambda _, records: dead_letters.extend(records))
+    partition = open_with_dead_letters()
+    store_offsets(partition, range(stored_count))
+    with monkeypatch.context() as patch:
+        target = (client, "insert_parts") if failed_step == "insert" else (DeadLetterTopic, "send_records")
+        patch.setattr(*target, raise_final_error)
+        partition.records += records
+        with pytest.raises(DraftmarkError, match="refused"):
+            partition.store_records(0)
+    partition.release_batch()
+    successor = open_with_dead_letters()
+    successor.records += records
+    assert (successor.position.start_offset, successor.position.end_offset) == (2, 4)
+    successor.store_records(0)
+    assert read_ids(client, table) == [*range(stored_count), 2]
+    assert [record.offset() for record, _ in dead_letters] == [3]

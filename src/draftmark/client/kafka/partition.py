@@ -108,7 +108,16 @@ class Partition:
         self._decoder = decoder
         self._dead_letters = dead_letters
         self._topic_id = topic_id
-        self._is_batch_stored = self.position.start_offset == self.position.end_offset
+        self._stored_offsets = range(0)  # Of the last batch whose rows and dead letters were all acknowledged.
+
+    @property
+    def _reserved_offsets(self) -> range:
+        return range(self.position.start_offset, self.position.end_offset)
+
+    @property
+    def _is_batch_stored(self) -> bool:
+        """Derived from `position`, so that each new reservation is unstored until its own offsets are recorded."""
+        return not self._reserved_offsets or self._reserved_offsets == self._stored_offsets
 
     def store_records(self, high_offset: int) -> None:
         """Store `records`, unless the reserved batch is still being fetched. `high_offset` is the partition's end."""
@@ -155,7 +164,6 @@ class Partition:
                 skipped_field_count=self.position.skipped_field_count,
             )
             self._change_position(position if last_record is None else describe_last_record(position, last_record))
-            self._is_batch_stored = True
 
     def _take_records(self, end_offset: int) -> list[Any]:
         count = bisect.bisect_left(self.records, end_offset, key=lambda record: record.offset())
@@ -217,7 +225,7 @@ class Partition:
                     f"{error.args[0].str()}; --skip-to {record.partition()} {self.position.end_offset} gives up "
                     "the bad records of this batch",
                 ) from None
-        self._is_batch_stored = True
+        self._stored_offsets = self._reserved_offsets
 
     def _insert_rows(self, tables: list[pa.Table], key: str) -> None:
         """The gateway's limit also counts dropped columns, which `schema` omits. Wide parts are always within it."""
