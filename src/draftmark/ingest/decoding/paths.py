@@ -11,6 +11,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.decoding.path_order import sort_paths
 
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 _MARKER_PREFIXES = ("_SUCCESS", "_metadata", "_common_metadata", "_committed_", "_started_")
@@ -25,7 +26,7 @@ def list_files(pattern: str, may_be_expanded: bool = False) -> tuple[list[Path],
 
     With `may_be_expanded`, `pattern` may be a match of a shell's glob, so it is also ignored if empty.
     """
-    matches = [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern, recursive=True), key=_rank_path)
+    matches = [pattern] if os.path.exists(pattern) else sort_paths(glob.glob(pattern, recursive=True))
     if not matches:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "no such file or directory")
     data_paths: list[Path] = []
@@ -51,7 +52,7 @@ def _walk_path(path: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
     if not path.is_dir():
         yield path
     elif (target := path.resolve()) not in ancestors:
-        for child in sorted(path.iterdir(), key=_rank_path):
+        for child in sort_paths(path.iterdir()):
             yield from _walk_path(child, (*ancestors, target))
 
 
@@ -107,9 +108,3 @@ def _parse_directories(absolute_path: str, empty_value: str | None) -> dict[str,
         for name, separator, value in segments
         if name and separator
     }
-
-
-def _rank_path(path: str | Path) -> tuple[list[str | int], str]:
-    """Numbers sort by value, since in a table with a primary key, part-10 must replace the rows of part-9."""
-    parts = re.split("([0-9]+)", str(path))
-    return [int(part) if index % 2 else part for index, part in enumerate(parts)], str(path)

@@ -67,6 +67,7 @@ _COMPACT_TIME_PATTERN = (
 _SENTINEL_PATTERN = r"^(0+|9+)(\.0+)?$"  # These occur among both kinds of numbers.
 _COMPACT_CAUSE = "may be a date without separators or, by --epoch-unit, a Unix time; write it as ISO 8601"
 _MAX_MISREAD_US = 60 * _DAY_US
+_MIN_RECENT_US = 7305 * _DAY_US  # 1990-01-01
 # 1990 to 2099 in days since 1970 or since a spreadsheet's 1900, in seconds and in milliseconds.
 _RECENT_RANGES = ((7305, 73051), (631_152_000, 4_102_444_800), (631_152_000_000, 4_102_444_800_000))
 _EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
@@ -96,7 +97,7 @@ def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> 
     elif _has_compact_length(values, notation.epoch_unit):
         counts, unit_us = _parse_timestamps(values.cast(pa.string()), notation, is_date), 1
     else:
-        counts, unit_us = _convert_epochs(values, notation.epoch_unit, is_date), 1
+        counts, unit_us = _convert_epochs(values, notation.epoch_unit, is_date, notation.is_uniform), 1
     if is_date and pa.types.is_timestamp(values.type) and values.type.tz:
         _check_range(counts, unit_us, column, margin_us=_DAY_US)
         counts, unit_us = _convert_to_local(pc.multiply(counts, unit_us), values.type.tz), 1
@@ -150,28 +151,38 @@ def _divide_downward(counts: pa.Array, divisor: int) -> pa.Array:
     return pa.array(counts.fill_null(0).to_numpy() // divisor, mask=counts.is_null().to_numpy(zero_copy_only=False))
 
 
-def _convert_epochs(values: pa.Array, unit: str, is_date: bool) -> pa.Array:
+def _convert_epochs(values: pa.Array, unit: str, is_date: bool, is_uniform: bool) -> pa.Array:
     column = Column("", ColumnType.NUMERIC, precision=MAX_NUMERIC_PRECISION, scale=UNIT_EXPONENTS[unit])
     try:
         times_us = convert_decimals(values, column, Notation(decimal="point"))
     except InvalidValueError as error:
         cause = f"{quote_value(values[error.index].as_py())} {unit} after 1970 is outside the years 1 to 9999"
         raise InvalidValueError(error.index, cause) from None
-    _refuse_coarser_units(values, times_us, unit, is_date)
+    _refuse_coarser_units(values, times_us, unit, is_date, is_uniform)
     return times_us
 
 
-def _refuse_coarser_units(values: pa.Array, times_us: pa.Array, unit: str, is_date: bool) -> None:
-    """Refuse the times of early 1970 that are recent ones in a coarser unit, or that can be the days of any date."""
+def _refuse_coarser_units(values: pa.Array, times_us: pa.Array, unit: str, is_date: bool, is_uniform: bool) -> None:
+    """Refuse the times of early 1970 that are recent ones in a coarser unit, or that can be the days of any date.
+
+    A midnight in UTC confirms `unit`. If `is_uniform`, so do more distinct other times before 1990, as of birth dates.
+    Recent times confirm nothing, since a time of early 1970 among them is more probably in another unit.
+    """
     counts_us = times_us.fill_null(0).to_numpy()
     if not (is_early := (np.abs(counts_us) < _MAX_MISREAD_US) & (counts_us != 0)).any():
         return
     numbers = counts_us / 10 ** UNIT_EXPONENTS[unit]
-    is_misread = (counts_us % _DAY_US != 0) & is_date
+    is_misread = np.full(len(numbers), is_date)
     for low, high in _RECENT_RANGES:
         is_misread |= (low <= numbers) & (numbers < high)
+    is_misread &= is_early & (counts_us % _DAY_US != 0)
+    if not is_misread.any():
+        return
+    is_historical = (np.abs(counts_us) >= _MAX_MISREAD_US) & (counts_us < _MIN_RECENT_US)
+    if is_uniform and len(np.unique(counts_us[is_historical])) > len(np.unique(counts_us[is_misread])):
+        return
     cause = f"{unit} after 1970 is within 60 days of 1970-01-01, so it may count days or a larger unit"
-    refuse_values(values, pa.array(is_early & is_misread), f"{cause}; correct --epoch-unit, or write it as ISO 8601")
+    refuse_values(values, pa.array(is_misread), f"{cause}; correct --epoch-unit, or write it as ISO 8601")
 
 
 def match_timestamp(text: str) -> re.Match[str] | None:
@@ -203,7 +214,7 @@ def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa
             refuse_values(values, is_compact, _COMPACT_CAUSE)
         numbers = pc.if_else(is_epoch, values, None)
         _refuse_compact_times(numbers, notation.epoch_unit, notation.is_uniform)
-        epochs = _convert_epochs(numbers, notation.epoch_unit, is_date)
+        epochs = _convert_epochs(numbers, notation.epoch_unit, is_date, notation.is_uniform)
         values = pc.if_else(is_epoch, None, values)
     if notation.date_order is None and notation.is_uniform:
         _detect_date_order(pc.unique(values), notation)
