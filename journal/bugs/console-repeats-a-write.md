@@ -15,4 +15,12 @@
 and the run did not record the error. The sample was the first guess, but twelve new ones all answered. What remains is a retryable refusal: a model query has 0.3 s to read the
 watermark, and the console, unlike the Python client, showed the first 503. That cause is inferred, not observed. The console now retries a refused query three times, and the test prints any error.
 
-**Tests.** The last six of `tests/gateway/test_console.py`.
+**A regression**, found by the independent test of the fixes to writes and clients. An upsert was stored and then interrupted by a reload or Cancel, and another write replaced its row.
+Running it again gave `INSERT 0 1` and stored nothing, because the kept attempt id gave the same idempotency key. Such a run now has the URL parameter `rerun_id`, which its automatic
+retries share. It changes the key of an upsert and no other, so appended rows are still stored once, and an upsert that reads its own table is still refused once if its rows have changed.
+Dropping the id after a timeout or another write was rejected: it would append rows twice, and misses the writes of other clients. Release 0.5.0 ignores the parameter. The cost is one
+refresh of the catalog for a rerun that has an attempt record. Still open: without a primary key, a rerun after a `DELETE` of the stored rows succeeds and does not restore them.
+
+The same test showed that `/* /* x */ select */ INSERT` passed for a query, and so escaped the double-click guard. The search for the first keyword now counts nested comments.
+
+**Tests.** `tests/gateway/test_console.py`, from `test_double_click_and_held_key_run_a_write_once` on.

@@ -479,12 +479,13 @@ def count_rows(session, table):
     return session.run_query(f"SELECT count(*) FROM {table}", mode="exact")["rows"][0][0]
 
 
-def test_double_click_and_held_key_run_a_write_once(page, session):
+@pytest.mark.parametrize("prefix", ["", "/* /* x */ select */ "])
+def test_double_click_and_held_key_run_a_write_once(page, session, prefix):
     table = session.create_table("n BIGINT")
     page.evaluate("() => { window.nowMs = 0; performance.now = () => window.nowMs; }")
     attempts = []
     page.on("request", lambda request: request.method == "POST" and attempts.append(request))
-    run_query(page, f"INSERT INTO {table} VALUES (1)")
+    run_query(page, f"{prefix}INSERT INTO {table} VALUES (1)")
     expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
     page.evaluate("window.nowMs = 250")
     page.click("#run")
@@ -507,6 +508,56 @@ def test_insert_that_is_run_again_after_a_reload_is_stored_once(page, session):
     page.click("#run")
     expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
     assert count_rows(session, table) == 1
+
+
+def interrupt_stored_insert(page, sql):
+    """Reload `page` after the gateway has stored the rows of `sql`, and before its response arrives."""
+    responses = []
+    page.route("**/v1/query", lambda route: responses.append(route.fetch()), times=1)
+    run_query(page, sql)
+    while not responses:
+        page.wait_for_timeout(10)
+    assert responses[0].ok
+    page.reload()
+
+
+def read_values(session, table):
+    return [row[0] for row in session.run_query(f"SELECT n FROM {table}", mode="exact")["rows"]]
+
+
+@pytest.mark.parametrize("source", ["VALUES (1, 10)", "SELECT id, 10 FROM {table}"])
+def test_upsert_that_is_run_again_replaces_a_later_row(page, session, source):
+    table = session.create_table("id BIGINT PRIMARY KEY, n BIGINT")
+    session.run_query(f"INSERT INTO {table} VALUES (1, 0)")
+    interrupt_stored_insert(page, f"INSERT INTO {table} {source.format(table=table)}")
+    session.run_query(f"INSERT INTO {table} VALUES (1, 20)")
+    page.click("#run")
+    expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
+    assert read_values(session, table) == [10]
+
+
+def test_increment_that_is_run_again_is_applied_once(page, session):
+    table = session.create_table("id BIGINT PRIMARY KEY, n BIGINT")
+    session.run_query(f"INSERT INTO {table} VALUES (1, 0)")
+    interrupt_stored_insert(page, f"INSERT INTO {table} SELECT id, n + 1 FROM {table}")
+    page.click("#run")
+    expect(page.locator("#error")).to_contain_text("its rows have changed")
+    assert read_values(session, table) == [1]
+
+
+def test_automatic_retry_of_a_rerun_keeps_a_later_row(page, session):
+    table = session.create_table("id BIGINT PRIMARY KEY, n BIGINT")
+    interrupt_stored_insert(page, f"INSERT INTO {table} VALUES (1, 10)")
+
+    def replace_row_and_drop_response(route):
+        route.fetch()
+        session.run_query(f"INSERT INTO {table} VALUES (1, 20)")
+        route.abort()
+
+    page.route("**/v1/query*", replace_row_and_drop_response, times=1)
+    page.click("#run")
+    expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
+    assert read_values(session, table) == [20]
 
 
 def test_rejected_session_leaves_nothing_for_the_next_user(page, shipments_table):

@@ -26,6 +26,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 
 LEASE_S = 5.0  # Only delays a takeover: the fence makes an early one safe.
 
+_RERUN_SEPARATOR = "\0"
 _RENEWAL_INTERVAL_S = 1.0
 _POLL_INTERVAL_S = 0.1
 _KEY_LIFETIME_S = 86_400  # The shards remember a key at least this long.
@@ -51,6 +52,16 @@ def format_statement_prefix(table_id: str, statement_digest: bytes) -> str:
     return f"{INSERT_ATTEMPTS_PREFIX}{table_id}/{statement_digest.hex()[:32]}/"
 
 
+def append_rerun_id(request_attempt: tuple[str, int], rerun_id: str) -> tuple[str, int]:
+    """Mark `request_attempt` as a repetition by the user, who may have replaced its rows since the last attempt.
+
+    `InsertAttempt` ignores `rerun_id`, so rows are appended once. The idempotency key of an upsert derives from the
+    whole request id, so each rerun stores its rows.
+    """
+    request_id, attempt_index = request_attempt
+    return request_id + _RERUN_SEPARATOR + rerun_id, attempt_index
+
+
 class InsertAttempt:
     def __init__(
         self,
@@ -61,6 +72,7 @@ class InsertAttempt:
         start_tick: int = 0,
     ) -> None:
         request_id, attempt_index = request_attempt or (uuid.uuid4().hex, 0)
+        request_id, _, rerun_id = request_id.partition(_RERUN_SEPARATOR)
         name = hashlib.sha256(statement_digest + request_id.encode()).hexdigest()[:32]
         self._coordinator = coordinator
         self._table_prefix = f"{INSERT_ATTEMPTS_PREFIX}{next(iter(deletion_counts))}/"
@@ -69,7 +81,7 @@ class InsertAttempt:
         self._assignment_key = self._get_assignment_key(self._record_key)
         self._fence: dict[str, int] = {}
         self.record = AttemptRecord(name, time.time(), deletion_counts, attempt_index, start_tick=start_tick)
-        self.is_resumed = False  # Whether `record` has the key of an unacknowledged attempt.
+        self.is_resumed = bool(rerun_id)  # Whether `record` has the key of an unacknowledged attempt.
         self.may_be_finished = False  # Whether the deletion of the record was sent.
 
     def _get_assignment_key(self, record_key: str) -> str:

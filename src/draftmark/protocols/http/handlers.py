@@ -14,6 +14,7 @@ from draftmark.concurrency.request_priority import PriorityRequest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation, create_request_limit
 from draftmark.gateway.api import Gateway, QueryRequest
+from draftmark.gateway.insert_attempts import append_rerun_id
 from draftmark.gateway.request_settings import parse_request_fields
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
@@ -240,7 +241,7 @@ async def _read_query_body(request: Request, reservation: Reservation) -> list[b
 
 
 def _decode_query(request: Request, chunks: list[bytes]) -> QueryRequest:
-    """Also apply the user's settings and the header Idempotency-Key, and the parameter table_id."""
+    """Also apply the user's settings and the header Idempotency-Key, and the parameters table_id and rerun_id."""
     query = _decode_body(_query_decoder, chunks)
     if settings := request.user.settings:
         given_names, fields = _decode_body(_field_decoder, chunks), parse_request_fields(dict(settings))
@@ -249,6 +250,8 @@ def _decode_query(request: Request, chunks: list[bytes]) -> QueryRequest:
         query = msgspec.structs.replace(query, idempotency_key=request.get_header(b"idempotency-key"))
     if query.attempt and (table_id := request.get_query_parameter("table_id")):  # Release 0.5.0 would refuse a field.
         query = msgspec.structs.replace(query, table_id=table_id)
+    if query.attempt and (rerun_id := request.get_query_parameter("rerun_id")):
+        query = msgspec.structs.replace(query, attempt=append_rerun_id(query.attempt, rerun_id))
     return query
 
 

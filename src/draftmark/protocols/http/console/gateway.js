@@ -85,8 +85,24 @@ export async function callGateway(path, body, signal) {
 const RETRY_COUNT = 3, RETRY_DELAY_MS = 1000;
 const REFUSAL_STATUSES = [429, 503];
 
-const getKeyword = (sql) => /^(?:[\s(]|--.*\n|\/\*[^]*?\*\/)*(\w*)/.exec(sql)[1].toLowerCase();
+// Returns the first word outside comments. Block comments nest.
+function getKeyword(sql) {
+  const outerToken = /--[^\n\r]*|\/\*|\w+/g, commentDelimiter = /\/\*|\*\//g;
+  let depth = 0, index = 0;
+  while (true) {
+    const pattern = depth ? commentDelimiter : outerToken;
+    pattern.lastIndex = index;
+    const [token] = pattern.exec(sql) ?? [""];
+    index = pattern.lastIndex;
+    if (token === "/*") depth++;
+    else if (token === "*/") depth--;
+    else if (!token.startsWith("--")) return token.toLowerCase();
+  }
+}
+
 export const isQuery = (sql) => ["select", "with", "values", "explain", "show", "copy"].includes(getKeyword(sql));
+
+const generateId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // A statement can be longer than the storage allows.
 function getAttemptKey(sql) {
@@ -99,12 +115,14 @@ function getAttemptKey(sql) {
 }
 
 // The tab keeps the id and attempt number of an INSERT until its outcome is known, also across a reload. So running it again stores its rows once.
-export async function runStatement(request, signal, retryCount = RETRY_COUNT) {
+// A run that continues an earlier one has a `rerun_id`, which its automatic retries share. A table with a primary key stores that run's rows again.
+export async function runStatement(request, signal, retryCount = RETRY_COUNT, path = null) {
   const isInsert = getKeyword(request.sql) === "insert", key = getAttemptKey(isInsert ? request.sql : "");
-  const [requestId, index] = JSON.parse(sessionStorage.getItem(key)) ?? [crypto.getRandomValues(new Uint32Array(4)).join("-"), 0];
+  const [requestId, index] = JSON.parse(sessionStorage.getItem(key)) ?? [generateId(), 0];
+  path ??= index ? `/v1/query?rerun_id=${generateId()}` : "/v1/query";
   if (isInsert) sessionStorage.setItem(key, JSON.stringify([requestId, index + 1]));
   try {
-    const answer = await callGateway("/v1/query", { ...request, attempt: [requestId, index] }, signal);
+    const answer = await callGateway(path, { ...request, attempt: [requestId, index] }, signal);
     sessionStorage.removeItem(key);
     return answer;
   } catch (error) {
@@ -113,5 +131,5 @@ export async function runStatement(request, signal, retryCount = RETRY_COUNT) {
     if (!mayRetry || !retryCount) throw error;
   }
   await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-  return runStatement(request, signal, retryCount - 1);
+  return runStatement(request, signal, retryCount - 1, path);
 }
