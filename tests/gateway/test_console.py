@@ -511,13 +511,15 @@ def test_insert_that_is_run_again_after_a_reload_is_stored_once(page, session):
 
 
 def interrupt_stored_insert(page, sql):
-    """Reload `page` after the gateway has stored the rows of `sql`, and before its response arrives."""
-    responses = []
-    page.route("**/v1/query", lambda route: responses.append(route.fetch()), times=1)
-    run_query(page, sql)
-    while not responses:
-        page.wait_for_timeout(10)
-    assert responses[0].ok
+    """Reload `page` after the gateway has stored the rows of `sql`, and before the console gets the response."""
+    page.evaluate("""() => {
+        const sendRequest = fetch;
+        window.fetch = (path, options) => sendRequest(path, options).then(
+            (response) => (options.method === "POST" ? new Promise(() => {}) : response));
+    }""")
+    with page.expect_response("**/v1/query") as response:
+        run_query(page, sql)
+    assert response.value.ok
     page.reload()
 
 
@@ -558,6 +560,17 @@ def test_automatic_retry_of_a_rerun_keeps_a_later_row(page, session):
     page.click("#run")
     expect(page.locator("#summary")).to_contain_text("INSERT 0 1")
     assert read_values(session, table) == [20]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished attempt keeps no deletion_counts")
+def test_insert_that_is_run_again_after_a_delete_is_stored_or_refused(page, session):
+    table = session.create_table("n BIGINT")
+    interrupt_stored_insert(page, f"INSERT INTO {table} VALUES (1)")
+    session.run_query(f"DELETE FROM {table} WHERE n = 1")
+    session.run_query(f"ALTER TABLE {session.create_table('n BIGINT')} ADD COLUMN m BIGINT")  # Refreshes the catalog.
+    with page.expect_response("**/v1/query*") as response:
+        page.click("#run")
+    assert (response.value.status, read_values(session, table)) in [(200, [1]), (409, [])]
 
 
 def test_rejected_session_leaves_nothing_for_the_next_user(page, shipments_table):
