@@ -226,3 +226,6 @@ New tests that could fail on a busy host were changed:
 
 `views/test_drifting_tables` draws unseeded samples. In three runs, at most 0.3% of cells missed (the limit is 5%), and widths grew by at most 1.15 times (1.5).
 The longest step in `limits/test_expression_limits` took 0.19 s of CPU (2 s).
+
+`gateway/test_console::test_group_that_is_excluded_below_a_window_has_rows` now filters with `FILTER`, not `WHERE`. Its assertions are the same. With `WHERE`,
+some samples leave a listed lane possibly empty, and the models rightly refuse. That happened for 1 of 16 new tables on 0.5.0 and 2 of 8 later, and for none of the 24 with `FILTER`.

@@ -70,6 +70,10 @@ The independent test of the fixes to writes and clients found that the `POLLRDHU
 `GET` and `HEAD` write nothing, and now skip it (`test_probe_that_half_closes_is_answered`). A half-closed `POST` is still abandoned: the kernel reports a
 half-close and a close alike.
 
+A second test found two of these fixes incomplete. An entry with one abandoned piece was never confirmed, even after that piece had an
+expired lease, so one client's timeout blocked a slow link for 20 s. Only the senders of live pieces are checked now. And 0.5.0 ordered a
+transaction's tables by their first statement with rows, not by their first statement.
+
 One find stays open: a Python client with a cached table id, whose first attempt is lost, cannot tell an earlier rename from one during its call, and refuses.
 
 ## Limits

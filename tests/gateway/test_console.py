@@ -286,7 +286,8 @@ def test_rows_that_estimates_chose_are_not_called_exact(page, shipments_table):
 
 
 def test_group_that_is_excluded_below_a_window_has_rows(page, shipments_table):
-    lanes = f"SELECT lane, AVG(cost) a FROM {shipments_table} WHERE weight BETWEEN 90 AND 310 GROUP BY 1"
+    # With WHERE, some samples leave a listed lane possibly empty, and the models refuse the subquery's LIMIT.
+    lanes = f"SELECT lane, AVG(cost) FILTER (WHERE weight BETWEEN 90 AND 310) a FROM {shipments_table} GROUP BY 1"
     run_query(page, f"SELECT lane, a, rank() OVER (ORDER BY a) FROM ({lanes} ORDER BY 2 DESC LIMIT 20) x")
     check_exactly(page, "Listed groups that the exact result leaves out")
     expect(page.locator("#result")).not_to_contain_text("has no rows")

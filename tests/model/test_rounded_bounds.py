@@ -164,3 +164,11 @@ def test_average_of_a_group_without_sampled_matches_is_not_null():
     for function in ("AVG", "MAX"):
         cells = list_cells(table, f"SELECT lane AS k, {function}(x) AS v FROM events WHERE y < 0.3 GROUP BY 1")
         assert len(cells) == 2000 and sum(estimate is None for _, estimate, *_ in cells) <= 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only measures have extremes by stratum")
+def test_latest_time_of_a_large_group_is_exact():
+    table = build_table("settled", "FLOAT8", lambda random, _: random.random(ROW_COUNT))
+    assert all(
+        low == high for *_, low, high in list_cells(table, "SELECT lane AS k, MAX(ts) AS v FROM events GROUP BY 1")
+    )

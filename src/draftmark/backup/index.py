@@ -85,7 +85,7 @@ class BackupIndex(msgspec.Struct, frozen=True):
 
 def list_lineage_ids(schema: TableSchema) -> list[str]:
     """Return the ids by which a destination recognizes the table. A replacement shares one with its predecessors."""
-    return [key for key in (schema.table_id, schema.lineage_id) if key]
+    return [key for key in (schema.table_id, schema.lineage_id) if isinstance(key, str)]
 
 
 class _VersionField(msgspec.Struct):

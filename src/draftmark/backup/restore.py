@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from itertools import zip_longest
 
+import msgspec
 from msgspec.structs import replace
 
 from draftmark.backup.batch_records import import_batch_records
@@ -322,7 +323,7 @@ def _plan_creation(
     truncated_tick = source.truncated_tick and max(source.truncated_tick - tick_offset, 1)
     schema = replace(source, name=name, table_id=table_id, origin=origin, truncated_tick=truncated_tick)
     schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0)
-    schema = replace(schema, may_be_outdated=False, dropped_tick=0, first_tick=0, lineage_id="")
+    schema = replace(schema, may_be_outdated=False, dropped_tick=0, first_tick=0, lineage_id=msgspec.UNSET)
     return {get_table_key(name): encode_record(schema)}
 
 

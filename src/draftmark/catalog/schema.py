@@ -111,9 +111,8 @@ class TableSchema(msgspec.Struct, frozen=True):
     unmodeled_columns: tuple[str, ...] = ()
     primary_key: PrimaryKey | None = None
     first_tick: int = 0  # The watermark of its replacement or CREATE TABLE AS. No query reads it at an earlier one.
-    lineage_id: str = (
-        ""  # After `replace_with`, the id of the first table that it succeeds. Cluster version 3 drops it.
-    )
+    # After `replace_with`, the id of the first table that it succeeds. Cluster version 3 drops it.
+    lineage_id: str | msgspec.UnsetType = msgspec.UNSET
 
     def require_reconciled(self) -> None:
         """Call this before a new column index or deletion number is assigned."""

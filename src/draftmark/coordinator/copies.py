@@ -222,13 +222,15 @@ class CopyClient:
     ) -> dict[str, tuple[str, ResponseT]]:
         """Return a node's id and its response by failure domain.
 
-        Call one node more than required, and another after each failure and each _HEDGE_AFTER_S.
+        Call one node more than required, and another after each failure and each _HEDGE_AFTER_S. A node that has
+        failed is called once more after all others: by then it has replaced an etcd member that it cannot reach.
         """
         domains, unreachable_ids = _rank_holders(self._topology), get_unreachable_ids()
         copy_count = compute_copy_count(domains)
         unused_nodes = [self._topology.nodes[node_id] for node_id in domains if node_id not in unreachable_ids]
         pending: dict[asyncio.Task[ResponseT], str] = {}
         responses: dict[str, tuple[str, ResponseT]] = {}
+        retryable_nodes = {node.node_id: node for node in unused_nodes}
         call_count, deadline_s, reason = copy_count + 1, time.monotonic() + _TIMEOUT_S, "timeout"
         try:
             while len(responses) < min(copy_count, _count_reachable_domains(domains, get_unreachable_ids())):
@@ -247,6 +249,8 @@ class CopyClient:
                         responses[domains[node_id]] = node_id, task.result()
                     except DraftmarkError as error:
                         reason = error.message
+                        if failed_node := retryable_nodes.pop(node_id, None):
+                            unused_nodes.append(failed_node)
         finally:
             await cancel_tasks(pending)
         return responses

@@ -92,7 +92,7 @@ class TableReplacer:
             writes |= encode_view(replace(view, bindings=bindings)) if bindings != view.bindings else {}
         check_limit("the number of views that name a replaced table", len(writes), MAX_DEPENDENT_VIEW_COUNT)
         renamed = replace(new, name=old.name, owner_id=old.owner_id, first_tick=first_tick)
-        renamed = replace(renamed, lineage_id=old.lineage_id or old.table_id)
+        renamed = replace(renamed, lineage_id=old.lineage_id if isinstance(old.lineage_id, str) else old.table_id)
         writes |= plan_table_drop(old)
         return writes | {get_table_key(new.name): None, get_table_key(old.name): encode_record(renamed)}
 

@@ -51,7 +51,11 @@ class PlanFile(NamedTuple):
 
 
 def _create_counts_plan(schema: TableSchema, settings: FittingSettings) -> SharedPlan:
-    """Return the initial plan without extremes, and with a reference that each host derives from no rows."""
+    """Return the initial plan without extremes, and with a reference that each host derives from no rows.
+
+    The reference includes the encoded schema, and must have the same bytes in each release of a rolling upgrade.
+    """
+    schema = replace(schema, lineage_id=msgspec.UNSET)
     shared = create_initial_plan(schema, settings)
     sets = (
         replace(each, tiers=(), default=replace(each.default, has_extremes=False)) for each in shared.plan.stratum_sets
