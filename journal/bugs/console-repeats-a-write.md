@@ -12,8 +12,8 @@
 | `COPY` and a proxy's error page gave JavaScript errors; a password stayed in the editor; a result was not marked after a change of settings. | | `COPY` is downloaded, and the others are handled. |
 
 **The failing test.** In `test_group_that_is_excluded_below_a_window_has_rows`, "Check exactly" once stayed disabled for 30 s. The button stays so only if the query fails,
-and the run did not record the error. The sample was the first guess, but twelve new ones all answered. What remains is a retryable refusal: a model query has 0.3 s to read the
-watermark, and the console, unlike the Python client, showed the first 503. That cause is inferred, not observed. The console now retries a refused query three times, and the test prints any error.
+and the run did not record the error. Twelve new samples all answered, so a retryable refusal was the guess, and the console now retries one three times.
+The test then failed again, and printed the [real cause](../test-reviews.md): it was the sample after all.
 
 **A regression**, found by the independent test of the fixes to writes and clients. An upsert was stored and then interrupted by a reload or Cancel, and another write replaced its row.
 Running it again gave `INSERT 0 1` and stored nothing, because the kept attempt id gave the same idempotency key. Such a run now has the URL parameter `rerun_id`, which its automatic
